@@ -10,7 +10,7 @@ Bug G301. Fixed. Effect: routing.
 
 **Tried.** On paper: the old gate could relay its copies. But its tickets are its own, and after a failover there is no old gate to ask.
 
-**Fix.** The owner gives the next gate a copy of each such packet, under a ticket of its choosing (`src/wire/waiting_copy.h`). The packet then leaves as a sequel, which ends the copy as any other.
+**Fix.** The owner gives the next gate a copy of each such packet, under a ticket of its choosing (src/wire/waiting_copy.h (of 0.2.1)). The packet then leaves as a sequel, which ends the copy as any other.
 
 **Test.** `tests/sim/waiting_packet_move_test.cc`: `OutlivesAMoveOfTheGateAndThenTheOwner`, `OutlivesItsGateAndThenItsOwner`, `IsNotSentAgainByTheNextGateIfItLeftThere`.
 

@@ -12,6 +12,6 @@ It then waited twice, and the gate barred the sequels only of frames that it had
 **Fix.** It bars those of all frames that it has recalled too. In the same runs no packet came twice, and no more were lost.
 Nor did any of 331,829 with moves and promotions on top of that jitter.
 
-**Test.** `tests/io/parking_test.cc`: `NoSequelLeavesOfAWholeFrameThatHasBeenRecalled`.
+**Test.** tests/io/parking_test.cc (of 0.2.1): `NoSequelLeavesOfAWholeFrameThatHasBeenRecalled`.
 
 **Cost.** Up to 2 kB at the gate for a customer that has had recalls, which each of its sequels searches.

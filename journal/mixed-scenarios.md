@@ -11,7 +11,7 @@ dozen odd ones by hand. All ran on one shared machine, unpinned, so they show ve
 | seen | cause | fix, and its test |
 | --- | --- | --- |
 | `nearly-full`: 206 MB on a host that was given 200 | The controller planned 85% of a host by the sandboxes' own count. Resident memory was 43 MB plus 1.1 times that count (measured from 81 to 146 MB), so a host filled to plan was past the 90% at which it refuses tables. | A host now tells the leader of less memory than it has. Peak 173 MB. |
-| A random file: one customer of seven on a paused host had no stand-in, and BFD fell | The gate learns from each TCP segment whether the owner waited for its shadow. A quiet owner that had once not waited sent no other segment until its next keepalive, so the gate took the shadow to be behind. Meanwhile the API said "protected", but a silent owner was replaced only after 1.5 s. | The owner sends an empty segment. `tests/sim/stand_in_test.cc` |
+| A random file: one customer of seven on a paused host had no stand-in, and BFD fell | The gate learns from each TCP segment whether the owner waited for its shadow. A quiet owner that had once not waited sent no other segment until its next keepalive, so the gate took the shadow to be behind. Meanwhile the API said "protected", but a silent owner was replaced only after 1.5 s. | The owner sends an empty segment. `tests/sim/silent_owner_test.cc` |
 | `coming-and-going`: customers added 30 ms before their host died were reset | An owner does not wait for a shadow that is copying, so the first sessions opened unprotected. | A new sandbox waits for its first copy, within the usual 250 or 700 ms. The same file |
 | Once hosts offered less, the older `no-room` went over its limit, with shadows growing | Owners that left an overfull host kept it as their shadow, and no other had room. A shadow cannot refuse a table. | It is given up. `tests/controller/placement_test.cc` |
 | A move of the gate cancelled an acknowledged move of the owner | A customer's record holds one request. | The second waits, or is refused. `tests/controller/move_test.cc` |

@@ -2,6 +2,8 @@
 
 Topic: packets. A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none.
 
+This was [removed later](hosts-take-whole-frames.md).
+
 With [tables at the gate](tables-at-the-gate.md), few packets visit a host, so we meant to delete [parking](parking.md), heads and recalls. `experiments/no_parking` turns them off.
 One of three hosts was killed under `forwarding: host`, with 100 customers and 50,000 packets a second, in alternating runs on a shared machine:
 

@@ -2,13 +2,15 @@
 
 Topic: packets. A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order.
 
+This was [removed later](hosts-take-whole-frames.md).
+
 **Problem.** On one-core VMs an I/O node at 125,000 packets/s of 128 bytes moved 360 Mbit/s each way, and the machine's
 own networking took 85% of the core against Perch's 15%. Bytes were the cost, and half of them only went to a host and
 came back unread. On one large machine a host [just reached](shortcuts.md) 2 million packets/s, with 37% of its time in
 the kernel, seals and copying.
 
 **Chosen.** The gate *parks* the frame in its own memory, and sends the host only the *head*: the headers up to and
-including the TCP or UDP ports. The host sends back new headers. `src/io/datapath/parking.h` has the rules.
+including the TCP or UDP ports. The host sends back new headers. src/io/datapath/parking.h (of 0.2.1) has the rules.
 
 | bytes between nodes for a packet, each way; arithmetic | whole | parked |
 | --- | --- | --- |

@@ -2,6 +2,8 @@
 
 Topic: failures. A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet.
 
+This was [removed later](hosts-take-whole-frames.md).
+
 ## The problem
 
 Four sites on 333 VMs [failed](scale-runs.md#four-sites): at least 60 customers lost everything for 50 to 186 ms, with no

@@ -2,6 +2,8 @@
 
 Topic: failures. A customer whose gate forwards by a table has no reserve. Reserves were not deleted, because under `forwarding: host` packets are lost without them.
 
+This was [removed later](hosts-take-whole-frames.md).
+
 ## The problem
 
 A reserve is a third copy of a sandbox, whose routes forward when owner and shadow are lost together. The table at the gate does the same, sooner and in less memory.

@@ -2,6 +2,8 @@
 
 Topic: packets. Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one.
 
+This was [removed later](hosts-take-whole-frames.md).
+
 **Problem.** A host held 1.0 million packets/s against a goal of 2, which is 500 ns a packet. In its profile our own
 code took 68%, the kernel 22% and seals 5%. Prefetch instructions alone were 16%, and the rest was flat.
 

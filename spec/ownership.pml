@@ -13,7 +13,7 @@
  * step, and after it has ended. The program has every grant that has not been both revoked and waited out. lease.pml has
  * the clocks and datagrams behind those two words, and table.pml what the program forwards by.
  *
- * Left out: which packets a stand-in gets; all failure detection; and the marker, which only makes a change of term lossless. A member may
+ * Left out: all failure detection; and the marker, which only makes a change of term lossless. A member may
  * here leave a term whenever it is asked, which includes those moments.
  *
  * -DWEAKEN=n breaks one rule, to show that the checks notice:
@@ -39,7 +39,6 @@
  *   20  a gate starts a term under a host that lacks it (needs CONFIG)
  *   21  a gate promotes without a pledge
  *   22  a gate starts a term under its shadow without a pledge
- *   23  a shadow stands in without a pledge
  *   24  a member pledges although it has left
  *   25  a gate gives a pledge back although it has promoted
  *   26  the owner and the standby end a term although one of them is pledged
@@ -497,14 +496,6 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   :: pledge((self.asking == 0 && is_written(self.found) && host_at(epoch_of(self.found)) == term[self.next].shadow -> self.next : 0))
   :: d_step { self.running != 0 && (self.running % 2 == 0 || WEAKEN == 25); term[term_of(self.running)].pledged = false }
   :: d_step { self.next != 0 && self.asking == 0 && term[self.next].pledged; term[self.next].pledged = false }
-
-  /* GateFsm::lets_out: a stand-in's packet leaves. One that the shadow sent before it left is left to rule 4. */
-#define stand_in host[host_at(self.running + 1)]
-  :: d_step {
-       self.running != 0 && self.running % 2 == 0 && host_at(self.running + 1) != NONE && !stand_in.gone &&
-         !has_left(stand_in, term_of(self.running)) && (may_use_shadow(term_of(self.running)) || WEAKEN == 23);
-       assert(term_of(epoch_of(heard)) <= term_of(self.running))
-     }
 
 #if CONFIG
   /* GateFsm::on_serve_ack: rule 7. */

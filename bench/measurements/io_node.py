@@ -4,7 +4,7 @@ A customer's packet passes the I/O node twice, to its host and back. With plain 
 node then takes and sends one datagram of its own for it.
 
 With bundles, `io_bundled_vs_relay` compares the bytes through the sockets. A byte that comes in and goes out counts
-once, for the relay too. A gate parks the frames and sends its hosts only their headers, so a packet is worth one frame
+once, for the relay too. A packet is taken to be worth one frame
 and one short record; their mean sizes are worked out below. `io_carried_vs_relay` counts the frame on both passes
 instead, which is what a relay would have to move for the same traffic.
 """

@@ -48,8 +48,7 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
                 *message);
 }
 
-// Tells the sender, if it should be told, and returns `reason`. So does a stand-in: the error leaves in the
-// place of the packet, which the owner will never get.
+// Tells the sender, if it should be told, and returns `reason`.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
   if (!wire::deserves_error(packet)) return reason;
   const bool is_within_rate =

@@ -17,10 +17,6 @@ constexpr Rate kAnnouncementRate{1000, 1s};
 
 constexpr Duration kBacklogDrainsWithin = 1s;  // or the gate drops it
 
-// No gate keeps more copies for a customer (io/datapath/granted_frames.cc).
-constexpr uint64_t kMostRepeatedBytes = 1 << 20;
-constexpr uint64_t kMostRepeatedFrames = 8192;
-
 constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
 
 }  // namespace
@@ -74,10 +70,6 @@ bool Forwarder::shows_a_move(Time now, const wire::Frame& frame) {
   return links_.neighbours().has_moved(*in, ethernet->source, frame.port.via);
 }
 
-void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
-  Passage(*this, now, frame, Passage::Mode::stand_in, out).run();
-}
-
 void Forwarder::expect_late_frames(Time now, Duration held) {
   held_ = held;
   late_frames_until_ = now + kBacklogDrainsWithin;
@@ -92,22 +84,6 @@ void Forwarder::refill_policers(Duration time) {
       policer.priority.paid_until -= time;
     }
     circuit.control.frames.paid_until -= time;
-  }
-}
-
-void Forwarder::expect_repeated_frames(Time now) {
-  expect_late_frames(now, kMaxWait);
-  const auto credit = [&](TokenBucket& bucket, Rate rate, uint64_t most) {
-    if (rate.per_s == 0) return;
-    bucket.paid_until = now;
-    bucket.refund(rate, std::min(most, rate.per_s * (kMaxWait / 1s)));
-  };
-  credit(meters_.data, {data_pps_}, kMostRepeatedFrames);
-  for (const Interface& interface : interfaces_->all()) {
-    for (size_t way = 0; Policer & policer : meters_.circuits[interface.index].policers) {
-      credit(policer.all, rate_of(interface.rate_kbps[way++]), kMostRepeatedBytes);
-      credit(policer.priority, rate_of(interface.priority_kbps), kMostRepeatedBytes);
-    }
   }
 }
 
@@ -156,27 +132,11 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
     const bool is_overdue = now - packet.since >= kMaxWait;
     if (neighbour != nullptr && !neighbour->resolved && !is_overdue) {
       waiting_.push_back(std::move(packet));
-    } else if ((neighbour != nullptr && neighbour->resolved && is_overdue) ||
-               (packet.original && !out.takes_sequels_of(*packet.original))) {
+    } else if (neighbour != nullptr && neighbour->resolved && is_overdue) {
       meters_.count_drop(packet.port.vni, Drop::unresolved, out);
     } else {
-      const bool gate_has_copy = packet.granted && out.takes_sequels_of(*packet.granted);
-      wire::SequelSink sink(out, gate_has_copy ? packet.granted : packet.original);
-      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run_again(packet);
+      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, out).run_again(packet);
     }
-  }
-}
-
-void Forwarder::on_granted(wire::Original original) {
-  for (WaitingPacket& packet : waiting_) {
-    if (packet.original == original) packet.granted = std::exchange(packet.original, std::nullopt);
-  }
-}
-
-void Forwarder::give_copies(Time now, Incarnation gate, const GiveCopy& give) {
-  for (WaitingPacket& packet : waiting_) {
-    if (packet.granted && packet.granted->gate != gate)
-      packet.granted = {gate, give(now - packet.since, {packet.port, packet.frame})};
   }
 }
 

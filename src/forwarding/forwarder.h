@@ -40,9 +40,6 @@ class Forwarder {
 
   [[nodiscard]] Referral on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  // Forwards, or says by ICMP why not. Refers nothing, and drops what is for the sandbox itself.
-  void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
-
   // The gate has kept frames waiting for up to `held`, and the policers are to judge them as of their
   // arrival.
   void expect_late_frames(Time now, Duration held);
@@ -50,19 +47,8 @@ class Forwarder {
   // Gives the policers what they would have gained in that time.
   void refill_policers(Duration time);
 
-  // At a promotion the gate sends again the packets that waited at the last owner, which has policed them.
-  // They bear no mark, so the policers of data are given the most that they can cost.
-  void expect_repeated_frames(Time now);
-
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
-
-  // No other copy of that waiting packet is about, so it may leave by any gate.
-  void on_granted(wire::Original original);
-
-  // For each waiting packet that another gate has granted, `give` returns what this one is to know it by.
-  using GiveCopy = std::function<wire::Ticket(Duration age, const wire::Frame&)>;
-  void give_copies(Time now, Incarnation gate, const GiveCopy& give);
 
   // Another host is the owner now.
   void forget_waiting();

@@ -26,7 +26,6 @@ class Passage {
  public:
   enum class Mode : uint8_t {
     owner,
-    stand_in,
     second_try,  // it has waited for a neighbour, and was counted and policed when it came
   };
 

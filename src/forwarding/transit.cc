@@ -199,8 +199,7 @@ Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit)
 // RFC 1122, 2.3.2.2: the first packets to a neighbour are kept while we ask for it.
 Passage::Outcome Passage::wait_for(const Exit& exit) {
   const Vni circuit = exit.interface->vni;
-  if (mode_ != Mode::owner)
-    return out_.defer_original(circuit, exit.neighbour) ? Outcome{} : Drop::unresolved;
+  if (mode_ != Mode::owner) return Drop::unresolved;
   const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
   if (known == nullptr || known->is_past_asking()) {
     const size_t weight =
@@ -213,8 +212,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   if (!forwarder_.has_room_to_wait_for(in_->vni, circuit, exit.neighbour)) return Drop::unresolved;
-  forwarder_.waiting_.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes),
-                                 out_.keep_original(), std::nullopt, admitted_as_});
+  forwarder_.waiting_.push_back(
+      {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), admitted_as_});
   return std::nullopt;
 }
 

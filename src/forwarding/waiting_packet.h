@@ -13,13 +13,16 @@ struct WaitingPacket {
   IpAddress neighbour;
   wire::Port port;
   Buffer frame;
-  std::optional<wire::Original> original;  // until its gate has granted it
-  std::optional<wire::Original>
-      granted;  // from then on; whichever owner sends it thereby ends the gate's copy
   std::optional<Policer::Verdict> admitted_as;  // unless it comes from a release that kept none
 
   template <class Archive>
   void fields(Archive& a) {
+    struct Parked {
+      Incarnation gate{};
+      wire::Ticket ticket{};
+    };
+    std::optional<Parked> original;  // only release 0.2.1 has a use for these two
+    std::optional<Parked> granted;
     a(since, circuit, neighbour, port, frame, original, granted);
     a.advisory(admitted_as);
   }

@@ -20,9 +20,6 @@ void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
       case wire::RecordKind::silent_gateway:
         on_silent_gateway(now, *bundle.from, record.header);
         break;
-      case wire::RecordKind::granted:
-        on_granted(now, *bundle.from, record);
-        break;
       case wire::RecordKind::table:
         on_table_message(now, *bundle.from, record);
         break;
@@ -43,9 +40,7 @@ void FramePath::on_frame(Time now, node::Link& gate, const wire::Record& record)
   }
   const wire::Frame frame{header.port, in.rest()};
   Replica* replica = replicas_.find(header.customer);
-  const bool agreed = replica != nullptr && (head ? replica->on_head(now, gate, header.epoch, *head, frame)
-                                                  : replica->on_frame(now, gate, header.epoch, frame));
-  if (!agreed) ++stale_frames_;
+  if (replica == nullptr || !replica->on_frame(now, gate, header.epoch, frame, head)) ++stale_frames_;
   if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
 }
 
@@ -81,17 +76,6 @@ void FramePath::on_table_message(Time now, const node::Link& gate, const wire::R
   } else if (Replica* replica = replicas_.find(record.header.customer)) {
     replica->on_table_message(now, gate, *message);
     agenda_.wake(record.header.customer);
-  }
-}
-
-void FramePath::on_granted(Time now, const node::Link& gate, const wire::Record& record) {
-  const Suspect suspect(record.header.customer);
-  Reader in(record.payload);
-  const wire::Ticket ticket{in.u32()};
-  if (!in.ok()) {
-    ++malformed_;
-  } else if (Replica* replica = replicas_.find(record.header.customer)) {
-    replica->on_granted(now, {gate.incarnation(), ticket});
   }
 }
 

@@ -22,7 +22,6 @@ class FramePath {
  private:
   void on_frame(Time now, node::Link& gate, const wire::Record& record);
   void on_silent_gateway(Time now, const node::Link& gate, const wire::RecordHeader& header);
-  void on_granted(Time now, const node::Link& gate, const wire::Record& record);
   void on_table_message(Time now, const node::Link& gate, const wire::Record& record);
   void on_signal(Time now, const node::Link& gate, const wire::Record& record);
 

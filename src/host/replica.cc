@@ -5,7 +5,6 @@
 #include "config/admission_digest.h"
 #include "config/bfd_timers.h"
 #include "ownership/timing.h"
-#include "wire/waiting_copy.h"
 
 namespace perch::host {
 namespace {
@@ -67,69 +66,24 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
 
 Replica::~Replica() { fsm_.attach(nullptr); }
 
-bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
-                      const wire::Frame& start) {
-  const bool follows_refusal = refused_series_ == head.series && fsm_.owns(gate.incarnation(), epoch);
-  if (follows_refusal || start.bytes.size() < head.frame_bytes) return refuse(now, gate, epoch, head);
-  refused_series_.reset();
-  AnswerSink sink({host_.fabric, gate, port_.customer, epoch}, head.ticket);
-  if (!take_long_way(now, gate, epoch, start, sink)) return false;
-  sink.finish();
-  return true;
-}
-
-bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
-                            wire::FrameSink& sink) {
-  if (runs_for(gate, epoch)) [[likely]] {
-    if (deaf_since_)
-      mind_gate(now);  // or a frame from before the silence would pass for a peer's latest word
-    holding_.sandbox()->on_frame(now, frame, sink, outbox_.output());
-    return true;
-  }
-  // A stopped owner gets frames only if the word that the handover is off was lost. It forwards them as a
-  // stand-in would.
-  if (!fsm_.owns(gate.incarnation(), epoch) && !fsm_.may_stand_in(gate.incarnation(), epoch)) {
-    on_stale_frame(now, gate, epoch);
+// A stopped owner gets frames only if the word that the handover is off was lost or overtaken. They are lost
+// too.
+bool Replica::on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
+                       const std::optional<wire::Head>& head) {
+  if (!runs_for(gate, epoch)) [[unlikely]] {
+    if (!fsm_.owns(gate.incarnation(), epoch)) on_stale_frame(now, gate, epoch);
     return false;
   }
-  if (sandbox() == nullptr) return false;
-  const sandbox::Counts before = sandbox()->counts();
-  holding_.sandbox()->stand_in(now, frame, sink);
-  if (!tallied_) host_.tally.add(before, sandbox()->counts());
-  return true;
-}
-
-bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head) {
-  if (!fsm_.owns(gate.incarnation(), epoch)) {
-    on_stale_frame(now, gate, epoch);
-    return false;
+  if (deaf_since_) mind_gate(now);  // or a frame from before the silence would pass for a peer's latest word
+  GateSink to_gate(host_.fabric, gate, port_.customer, epoch);
+  if (!head) {
+    holding_.sandbox()->on_frame(now, frame, to_gate, outbox_.output());
+  } else if (!heads_.refuse_if_need_be(to_gate, *head, frame.bytes)) {
+    HeadAnswerer::Sink answer(to_gate, head->ticket);
+    holding_.sandbox()->on_frame(now, frame, answer, outbox_.output());
+    answer.finish();
   }
-  refused_series_ = head.series;
-  const GateSink sink(host_.fabric, gate, port_.customer, epoch);
-  Writer(sink.add(wire::RecordKind::refusal, {}, sizeof head.ticket)).u32(raw(head.ticket));
   return true;
-}
-
-// A grant holds for good, so the epoch does not matter.
-void Replica::on_granted(Time now, wire::Original original) {
-  if (sandbox() != nullptr) holding_.sandbox()->on_granted(original);
-  if (is_running() && original.gate != fsm_.gate().incarnation) give_copies(now);
-}
-
-// So that each waiting packet has two copies again after a change of gate.
-void Replica::give_copies(Time now) {
-  if (!gate_takes_copies_) return;
-  const node::Watch gate = host_.fabric.watch(fsm_.gate());
-  const GateSink sink(host_.fabric, *gate, port_.customer, fsm_.epoch());
-  holding_.sandbox()->give_copies(now, sink.incarnation(), [&](Duration age, const wire::Frame& frame) {
-    const wire::WaitingCopy copy{copies_given_++,
-                                 static_cast<uint16_t>(std::clamp<Duration>(age, 0s, 1min) / 1ms)};
-    Writer out(
-        sink.add(wire::RecordKind::granted, frame.port, wire::WaitingCopy::kBytes + frame.bytes.size()));
-    wire::write(out, copy);
-    out.bytes(frame.bytes);
-    return copy.ticket();
-  });
 }
 
 void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {

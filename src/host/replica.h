@@ -7,10 +7,11 @@
 //              forwarding entries -> Publication -> gate and standby
 //   follower:  Follower -> a copy first, if need be, and then the journal -> sandbox
 //
-// Both serve copies to other hosts. A follower forwards packets only while it stands in.
+// Both serve copies to other hosts.
 
 #include "host/brake.h"
 #include "host/follower.h"
+#include "host/head_answerer.h"
 #include "host/hold.h"
 #include "host/outbox.h"
 #include "host/publishing/publication.h"
@@ -30,13 +31,9 @@ class Replica final : public ownership::ReplicaControl {
   Replica(const Replica&) = delete;
 
   // False if the gate and this host disagree on the epoch.
-  bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame) {
-    GateSink sink(host_.fabric, gate, port_.customer, epoch);
-    return take_long_way(now, gate, epoch, frame, sink);
-  }
-
-  // Deals with a parked frame if `start` is all of it, or else asks for it. False as for on_frame().
-  bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head, const wire::Frame& start);
+  // With a `head`, the frame may be only its start.
+  bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
+                const std::optional<wire::Head>& head);
 
   // Whether on_frame() has left something for attend() to do.
   [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
@@ -44,7 +41,6 @@ class Replica final : public ownership::ReplicaControl {
   // After the HostFsm has had it.
   void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
-  void on_granted(Time now, wire::Original original);
   void on_table_message(Time now, const node::Link& from, const fib::Message& message);
   // False if the gate has no route that the sandbox lacks.
   bool ask_gate(const fib::LookupRequest& request);
@@ -137,9 +133,6 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool runs_for(const node::Link& gate, Epoch epoch) const {
     return is_running() && fsm_.owns(gate.incarnation(), epoch);
   }
-  bool take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
-                     wire::FrameSink& sink);
-  bool refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& head);
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
@@ -153,7 +146,6 @@ class Replica final : public ownership::ReplicaControl {
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
-  void give_copies(Time now);
   void apply_config(Time now);
   Time serve(Time now);
   Time publish(Time now, bool hears_gate);
@@ -170,7 +162,7 @@ class Replica final : public ownership::ReplicaControl {
   ownership::HostFsm& fsm_;
   node::StarvationWatch& starvation_;  // through which `fsm_` sees its gates
   Surroundings& host_;
-  std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
+  HeadAnswerer heads_;
   Holding holding_;
   Outbox outbox_;
   std::unique_ptr<Publication> publication_;  // while it is the owner
@@ -185,8 +177,6 @@ class Replica final : public ownership::ReplicaControl {
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
   Duration bfd_silence_ = Duration::max();
-  bool gate_takes_copies_ = false;
-  uint16_t copies_given_ = 0;
   std::optional<Time> deaf_since_;
   Hold hold_;
   Time term_assigned_at_{};  // the latest

@@ -27,7 +27,7 @@ Tally::Takeover kind_of(const ownership::Serve& serve, bool resumes) {
 void Replica::take_over(Time now, const ownership::Serve& serve) {
   follower_.finish(now);
   deaf_since_.reset();
-  refused_series_.reset();
+  heads_ = {};
   shut_down_ = false;
   brake_ = {};
   stop_publishing();
@@ -54,13 +54,9 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
     const Duration held = std::min(now - term_assigned_at_, ownership::kLongestHandover);
     sandbox.end_hold(now, held, /*takes_over=*/true, outbox_.output());
   }
-  if (!serve.handed_over && serve.epoch == ownership::promoted(ownership::term_of(serve.epoch)))
-    sandbox.expect_repeated_frames(now);
   hold_ = {};
   list_sessions_at_ = {};
   list_sessions(now);
-  gate_takes_copies_ = serve.takes_copies;
-  give_copies(now);
   if (serve.new_gate) announce(now);
   apply_config(now);
   write_journal(now, /*with_counters=*/true);

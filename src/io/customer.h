@@ -44,7 +44,6 @@ struct Customer : ForwardingState, HandoverState {
   Epoch logged_epoch{};
   std::optional<Time> fault_at;                  // for which this node has promoted the owner of that epoch
   Epoch relieve_epoch{};                         // see Assign
-  bool lacks_stand_in = false;                   // since its frames last flowed
   std::vector<RemovedCircuit> removed_circuits;  // the earliest first
   Time drop_at{};
   Time drop_by{};

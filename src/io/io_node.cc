@@ -101,7 +101,6 @@ class IoNode final : public node::Member {
   void note_use_of_paths(Time now, const Customer& customer);
   bool update_paths(Customer& customer);
   void watch_peers(Time now, Customer& customer);
-  bool is_left_to_owner(const Customer& customer, const ownership::Steering& steering);
   void follow_steering(Time now, Customer& customer);
   Time prolong_bfd(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
@@ -180,10 +179,13 @@ void keep_removed_circuits(Time now, Customer& customer, const Attachment& befor
   keep_unless_whole(before.core());
 }
 
-ownership::Process assigned_owner(const Customer& customer) {
-  proto::Term assigned;
-  assigned.ParseFromString(customer.term);
-  return ownership::from_proto(assigned).members.owner;
+// `forwarding: host` is off, as packets then wait for hosts, and a crash loses some. Turn it on only to have
+// every packet pass its sandbox. See journal/every-customer-has-a-table.md.
+bool is_left_to_owner(const Customer& customer, const ownership::Steering& steering) {
+  if (!customer.has_forwarding_host || customer.gate.is_recovering() || customer.table.is_overlaid)
+    return false;
+  if (steering.kind != Kind::open) return customer.is_left_to_owner || !customer.goes_by_table;
+  return !steering.is_owner_in_doubt;
 }
 
 Customer& IoNode::find_or_add(CustomerId id) {
@@ -539,8 +541,8 @@ void IoNode::watch_gateways(Time now) {
       const Customer& customer = *customers_.at(id);
       if (customer.steering != Kind::open) continue;
       const wire::Port port{customer.attachment.core().vni, gateway};
-      fabric().add(*customer.control.link,
-                   {wire::RecordKind::silent_gateway, id, customer.control.epoch, port}, 0);
+      fabric().add(*customer.target.link, {wire::RecordKind::silent_gateway, id, customer.target.epoch, port},
+                   0);
     }
   }
 }
@@ -572,7 +574,8 @@ void IoNode::attend(Time now, Customer& customer) {
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
   customer.gate.await_table(TableReceiver::awaited_until(now, customer) > now);
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
-  interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
+  interruptions_.note(now, customer.gate.steering(), customer.has_table_in_force(now), fabric(),
+                      customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) {
     collect_counts(customer);  // before they are cleared, or become final
     const bool has_promoted = ownership::term_of(customer.gate.epoch()) == customer.logged_epoch;
@@ -633,16 +636,6 @@ void IoNode::watch_peers(Time now, Customer& customer) {
   customer.watches = std::move(watches);
 }
 
-// `forwarding: host` is off, as packets then wait for hosts, and a crash loses some. Turn it on only to have
-// every packet pass its sandbox. See journal/every-customer-has-a-table.md.
-bool IoNode::is_left_to_owner(const Customer& customer, const ownership::Steering& steering) {
-  if (!customer.has_forwarding_host || customer.gate.is_recovering() || customer.table.is_overlaid ||
-      steering.lacks_stand_in)
-    return false;
-  if (steering.kind != Kind::open) return customer.is_left_to_owner || !customer.goes_by_table;
-  return fabric().liveness(steering.owner->incarnation) == ownership::Liveness::up;
-}
-
 void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering steering = customer.gate.steering();
   if (customer.steering != Kind::open && steering.kind == Kind::open && customer.gate.is_new_gate() &&
@@ -668,23 +661,12 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   const auto link_to = [&](const ownership::Process& peer) { return fabric().watch(peer).get(); };
   const ownership::Steering onward = customer.gate.onward_steering();
   customer.relays_backlog = onward.kind == Kind::relay && customer.state != State::dropped;
-  if (customer.relays_backlog) customer.data = customer.control = {link_to(*onward.owner), onward.epoch};
-  if (!customer.granted_in_hold.empty() && steering.kind != Kind::hold) {
-    const ownership::Process owner = steering.kind == Kind::open ? *steering.owner : assigned_owner(customer);
-    dispatcher_.repeat_grants(customer, *link_to(owner));
-  }
-  customer.lacks_stand_in |= steering.lacks_stand_in;
+  if (customer.relays_backlog) customer.target = {link_to(*onward.owner), onward.epoch};
+  customer.is_owner_in_doubt = steering.is_owner_in_doubt;
   customer.has_recovering_owner = customer.gate.is_recovering() && customer.gate.expects_lease(now);
   customer.is_left_to_owner = is_left_to_owner(customer, steering);
-  if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
-
-  const Customer::Target before = customer.data;
-  customer.data = customer.control = {link_to(*steering.owner), steering.epoch};
-  if (steering.stand_in != nullptr)
-    customer.data = {link_to(*steering.stand_in), ownership::promoted(steering.epoch)};
-  const bool lacked_stand_in = std::exchange(customer.lacks_stand_in, false);
-  if (customer.data != before || lacked_stand_in) dispatcher_.reclaim(now, customer);
-  if (customer.steering == Kind::open) dispatcher_.on_owner(now, customer, steering.epoch);
+  if (customer.steering == Kind::open || customer.steering == Kind::relay)
+    customer.target = {link_to(*steering.owner), steering.epoch};
 }
 
 // Drops a customer that is needed here no longer, when its time has come.
@@ -759,8 +741,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     inbound_.report(report);
     dropped_.report(report);
     customers.insert(held_.begin(), held_.end());
-    (*report.mutable_counters())["stand_ins"] = interruptions_.stand_ins();
-    (*report.mutable_counters())["recalls"] = dispatcher_.recalls();
+    (*report.mutable_counters())["owner_doubts"] = interruptions_.doubts();
     for (const auto& [reason, count] : drops_by_reason(fib_, drops_))
       (*report.mutable_counters())[fmt::format("dropped_{}", reason)] = count;
   }

@@ -2,7 +2,7 @@
 //
 // To replace a process that is only short of CPU moves its load to the next, and adds the work of the move.
 // So while a node's thread is late, its deputy (runtime/deputy.h) sends notices that say so. Their receivers
-// do not count that time as silence. A gate whose hosts forward still lets a shadow stand in. A host does
+// do not count that time as silence. A gate whose hosts forward still turns to its table. A host does
 // nothing at all: if it doubted its gate, it would afterwards send again what the gate has yet to read.
 //
 // A notice does not prove that its sender hears us. So notices count only for a while after its echo last

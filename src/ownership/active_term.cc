@@ -2,36 +2,19 @@
 
 #include "ownership/promotion_proof.h"
 #include "ownership/timing.h"
-#include "ownership/transitions.h"
 
 namespace perch::ownership {
 
-using enum ActiveTerm::State;
-
 ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& serve, Pledges pledges)
-    : port_(port),
-      members_(std::move(members)),
-      serve_(serve),
-      state_(serve.epoch == members_.epoch ? owner_serves : shadow_promoted),
-      pledges_(std::move(pledges)) {
+    : port_(port), members_(std::move(members)), serve_(serve), pledges_(std::move(pledges)) {
   PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
-  PERCH_CHECK(state_ != shadow_promoted || may_use_shadow());
+  PERCH_CHECK(!has_promoted() || may_use_shadow());
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
-  if (state_ == shadow_promoted) sign_serve();
+  if (has_promoted()) sign_serve();
 }
 
 void ActiveTerm::sign_serve() {
   serve_.promotion_proof = sign_promotion(port_.credentials, port_.self, port_.customer, serve_.epoch);
-}
-
-void ActiveTerm::enter(State next) {
-  static constexpr std::array kAllowed{
-      std::pair{owner_serves, shadow_stands_in},
-      std::pair{owner_serves, shadow_promoted},
-      std::pair{shadow_stands_in, owner_serves},
-      std::pair{shadow_stands_in, shadow_promoted},
-  };
-  transition(state_, next, kAllowed);
 }
 
 void ActiveTerm::on_serve_ack(const Process& from, const ServeAck& ack) {
@@ -51,10 +34,10 @@ void ActiveTerm::on_serve_ack(const Process& from, const ServeAck& ack) {
   review_shadow_progress();
 }
 
-// The gate repeats Serve to a shadow until it can stand in, as the ServeAck that says so may be lost.
+// The gate repeats Serve to a shadow until it has the noted config, as the ServeAck that says so may be lost.
 void ActiveTerm::review_shadow_progress() {
   if (shadow_progress_ == Progress::left) return;
-  const bool is_settled = state_ == shadow_promoted || shadow_has_config();
+  const bool is_settled = has_promoted() || shadow_has_config();
   shadow_progress_ = is_settled ? Progress::answered : Progress::unanswered;
 }
 
@@ -75,7 +58,7 @@ void ActiveTerm::note_revision(Revision revision) {
   if (std::exchange(serve_.noted, revision) == revision) return;
   owner_progress_ = Progress::unanswered;
   serve_owner_at_ = {};
-  if (state_ != shadow_promoted) review_shadow_progress();
+  if (!has_promoted()) review_shadow_progress();
 }
 
 void ActiveTerm::call_off(Time now, Attempt attempt) {
@@ -85,7 +68,7 @@ void ActiveTerm::call_off(Time now, Attempt attempt) {
 }
 
 Liveness ActiveTerm::shadow_liveness() const {
-  const bool has_shadow = members_.shadow && state_ != shadow_promoted && shadow_progress_ != Progress::left;
+  const bool has_shadow = members_.shadow && !has_promoted() && shadow_progress_ != Progress::left;
   return has_shadow ? port_.liveness(*members_.shadow) : Liveness::gone;
 }
 
@@ -134,7 +117,6 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
   if (now < promote_at_ || !may_use_shadow()) return false;
 
   fault_at_ = now - outage(now);
-  enter(shadow_promoted);
   serve_ = {.epoch = promoted(members_.epoch),
             .settled = inputs.settled,
             .high_water_mark = inputs.high_water_mark,
@@ -153,7 +135,7 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
 // advance, as it cannot be asked when it has failed. After a promotion nothing is given back.
 Time ActiveTerm::seek_pledges(Time now, bool keeps_pledge) {
   lacks_pledge_ = false;
-  if (!members_.standby || !members_.shadow || state_ == shadow_promoted) return kNever;
+  if (!members_.standby || !members_.shadow || has_promoted()) return kNever;
   const bool is_in_doubt = port_.liveness(owner()) != Liveness::up || promote_at_ <= now + kDownAfter;
   const bool needs_shadow = is_in_doubt && shadow_liveness() == Liveness::up;
   const bool lacks_standby = port_.liveness(*members_.standby) >= Liveness::silent;
@@ -171,13 +153,6 @@ Time ActiveTerm::poll(Time now, bool keeps_pledge) {
   // The ServeAck that ends a recovery may be lost, and the next fault would then be dated from this one.
   if (fault_at_ && now >= serve_owner_at_ + kRepeatSlowly) owner_progress_ = Progress::unanswered;
   const bool awaits_recovery = fault_at_ && owner_progress_ == Progress::answered;
-  const bool should_stand_in = port_.liveness(owner()) != Liveness::up && shadow_liveness() == Liveness::up &&
-                               is_shadow_current() && may_use_shadow();
-  if (state_ == owner_serves && should_stand_in) enter(shadow_stands_in);
-  if (state_ == shadow_stands_in && !should_stand_in) {
-    enter(owner_serves);
-    stood_in_until_ = now;
-  }
   return std::min({may_use_shadow() ? promote_at_ : kNever, pledges_at, repeat_serve(now),
                    awaits_recovery ? serve_owner_at_ + kRepeatSlowly : kNever});
 }
@@ -205,17 +180,6 @@ bool ActiveTerm::awaits_leader() const {
   return !may_use_shadow() && port_.liveness(owner()) >= Liveness::silent &&
          port_.liveness(*members_.standby) >= Liveness::silent && shadow_liveness() == Liveness::up &&
          has_ready_shadow();
-}
-
-bool ActiveTerm::is_quiescent() const {
-  if (port_.liveness(owner()) != Liveness::up || state_ == shadow_stands_in) return false;
-  return !stood_in_until_ || shadow_liveness() >= Liveness::down ||
-         port_.peers->has_answered(members_.shadow->incarnation, *stood_in_until_);
-}
-
-bool ActiveTerm::lacks_stand_in() const {
-  return state_ == owner_serves && port_.liveness(owner()) != Liveness::up &&
-         shadow_liveness() == Liveness::up && can_shadow_resume() && !shadow_has_config();
 }
 
 bool ActiveTerm::all_hosts_are(Liveness liveness) const {

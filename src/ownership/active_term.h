@@ -1,6 +1,6 @@
 #pragma once
 
-// A term while its gate runs it: which host is let out, when the shadow stands in, and when the shadow is
+// A term while its gate runs it: which host is let out, and when the shadow is
 // promoted (rule 1).
 
 #include "ownership/pledges.h"
@@ -9,12 +9,6 @@ namespace perch::ownership {
 
 class ActiveTerm {
  public:
-  enum class State : uint8_t {
-    owner_serves,
-    shadow_stands_in,  // the owner is in doubt, so data packets go to the shadow
-    shadow_promoted,
-  };
-
   // What a promotion needs to know of the gate.
   struct PromotionInputs {
     Duration after;   // this much silence of the owner's
@@ -44,10 +38,9 @@ class ActiveTerm {
   // Returns whether it promoted the shadow.
   bool try_to_promote(Time now, const PromotionInputs& inputs);
 
-  // Starts and ends a stand-in, and repeats Serve to hosts that have not answered.
+  // Seeks pledges, and repeats Serve to hosts that have not answered.
   Time poll(Time now, bool keeps_pledge);
 
-  [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] bool is_new_gate() const { return serve_.new_gate; }
   [[nodiscard]] bool was_handed_over() const { return serve_.handed_over; }
@@ -67,15 +60,11 @@ class ActiveTerm {
   // The same is to be expected: owner and standby are both silent, and the shadow could resume the sessions.
   [[nodiscard]] bool awaits_leader() const;
 
-  // The owner is up, and no frame that was sent to a stand-in is still on its way back.
-  [[nodiscard]] bool is_quiescent() const;
-
-  // The owner is in doubt, and the shadow would stand in if it had replayed the noted config.
-  [[nodiscard]] bool lacks_stand_in() const;
+  [[nodiscard]] bool hears_owner() const { return port_.liveness(owner()) == Liveness::up; }
 
   // As far as the gate has been told, the shadow could be promoted at short notice and resume the sessions.
   [[nodiscard]] bool has_ready_shadow() const {
-    return state_ != State::shadow_promoted && shadow_progress_ != Progress::left && can_shadow_resume() &&
+    return !has_promoted() && shadow_progress_ != Progress::left && can_shadow_resume() &&
            shadow_status_.assigned >= serve_.noted;
   }
 
@@ -106,7 +95,7 @@ class ActiveTerm {
     Time holds_until{};
   };
 
-  void enter(State next);
+  [[nodiscard]] bool has_promoted() const { return serve_.epoch != members_.epoch; }
   void sign_serve();
   [[nodiscard]] Liveness shadow_liveness() const;
   [[nodiscard]] bool shadow_has_config() const {
@@ -115,7 +104,6 @@ class ActiveTerm {
   [[nodiscard]] bool can_shadow_resume() const {
     return shadow_status_.in_step && replication_ == Replication::sync;
   }
-  [[nodiscard]] bool is_shadow_current() const { return shadow_has_config() && can_shadow_resume(); }
   void review_shadow_progress();
   void track_common_silence(Time now, Duration longest_grace);
   [[nodiscard]] Time lossy_since(Time now) const;
@@ -126,7 +114,6 @@ class ActiveTerm {
   SignalPort port_;
   Members members_;
   Serve serve_;
-  State state_;
   Pledges pledges_;
   bool lacks_pledge_ = false;
   Progress owner_progress_ = Progress::unanswered;   // of owner()
@@ -137,7 +124,6 @@ class ActiveTerm {
   HostsLoss owners_loss_;
   HostsLoss shadows_loss_;
   std::optional<Time> fault_at_;
-  std::optional<Time> stood_in_until_;
   Time promote_at_ = kNever;
   Time serve_owner_at_{};
   Time serve_shadow_at_{};

@@ -224,12 +224,8 @@ Steering GateFsm::steering() const {
   switch (state_) {
     case idle:
       return {};
-    case active: {
-      if (active_->lacks_stand_in()) return {.kind = Steering::Kind::hold, .lacks_stand_in = true};
-      const bool stands_in = active_->state() == ActiveTerm::State::shadow_stands_in;
-      return {Steering::Kind::open, active_->epoch(), &active_->owner(),
-              stands_in ? &*active_->members().shadow : nullptr};
-    }
+    case active:
+      return {Steering::Kind::open, active_->epoch(), &active_->owner(), !active_->hears_owner()};
     case handing_over:
       return {Steering::Kind::hold};
     case left:
@@ -244,7 +240,7 @@ Steering GateFsm::steering() const {
 
 bool GateFsm::lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance,
                                bool is_async) {
-  if (!lets_out(sender, epoch) || epoch != active_->epoch()) return false;
+  if (!lets_out(sender, epoch)) return false;
   if (provenance.position.epoch > epoch) return false;  // no later owner could reach such a mark
   inheritance_.high_water_mark = std::max(inheritance_.high_water_mark, provenance.position);
   const bool is_news = provenance.revision > revision_;

@@ -20,15 +20,14 @@ namespace perch::ownership {
 struct Steering {
   enum class Kind : uint8_t {
     closed,
-    open,   // to `owner` at `epoch`; data packets to `stand_in` instead, if there is one
+    open,   // to `owner` at `epoch`
     hold,   // until the steering changes
     relay,  // to the next gate, which is `owner`
   };
   Kind kind = Kind::closed;
   Epoch epoch{};
   const Process* owner = nullptr;
-  const Process* stand_in = nullptr;
-  bool lacks_stand_in = false;  // why it holds; what the owner left unanswered must be sent again afterwards
+  bool is_owner_in_doubt = false;  // so data packets should not go there yet
 };
 
 // The leases that the leader had given when it assigned a term (rule 12).
@@ -115,14 +114,10 @@ class GateFsm {
   [[nodiscard]] Steering onward_steering() const;
 
   [[nodiscard]] bool lets_out(Incarnation sender, Epoch epoch) const {
-    if (!active_) return false;
-    // Before a promotion the shadow sends only what it was given to forward as a stand-in.
-    const Process* host = epoch >= active_->epoch() ? active_->members().host_at(epoch) : nullptr;
-    return host != nullptr && host->incarnation == sender &&
-           (epoch == active_->epoch() || active_->may_use_shadow());
+    return active_ && epoch == active_->epoch() && sender == active_->owner().incarnation;
   }
 
-  // As lets_out(), for the owner alone; raises the high-water mark (rule 5).
+  // As lets_out(), and raises the high-water mark (rule 5).
   bool lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool is_async);
 
   // Rule 9. A gate takes changes of the table only from the owner that it lets out. Any other node takes them

@@ -122,7 +122,7 @@ Incarnation GateFsm::next_owner() const {
 }
 
 bool GateFsm::may_begin_handover(Time now) const {
-  if (!request_->signal.in_step || now < retries_.not_before || !active_->is_quiescent()) return false;
+  if (!request_->signal.in_step || now < retries_.not_before || !active_->hears_owner()) return false;
   if (paths_.are_better_than(request_->signal.paths)) return false;
   if (!is_heard_by(port_, request_->from, now)) return false;
   // Another host must not undo a change of config, and must wait out the expiry (rule 4).

@@ -91,8 +91,7 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
               .high_water_mark = std::max(inheritance_.high_water_mark, inherited.high_water_mark),
               .handed_over = inherited.handed_over && inherited.holder == owner,
               .new_gate = !was_gate,
-              .noted = revision_,
-              .takes_copies = true};
+              .noted = revision_};
 
   // A standby term was assigned long ago, so only its parent's members know when the fault was.
   const Members* parent = latest_->find_parent(members.epoch);

@@ -260,12 +260,6 @@ Time HostFsm::ask_for_latest(Time now, Ready ready) {
   return repeat_ready_at_;
 }
 
-bool HostFsm::may_stand_in(Incarnation gate, Epoch epoch) const {
-  return !is_owner() && current_ && epoch == promoted(current_->epoch) && epoch > epoch_ &&
-         current_->shadow && port_.is_self(*current_->shadow) && gate == current_->gate.incarnation &&
-         !left_.contains(current_->epoch);
-}
-
 Incarnation HostFsm::shadow() const {
   return epoch_ == current_->epoch && current_->shadow ? current_->shadow->incarnation : Incarnation{};
 }

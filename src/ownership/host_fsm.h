@@ -88,7 +88,6 @@ class HostFsm {
   [[nodiscard]] bool owns(Incarnation gate, Epoch epoch) const {
     return is_owner() && epoch == epoch_ && gate == current_->gate.incarnation;
   }
-  [[nodiscard]] bool may_stand_in(Incarnation gate, Epoch epoch) const;
 
   // The latest owner that this host knows of.
   [[nodiscard]] Epoch epoch() const { return epoch_; }

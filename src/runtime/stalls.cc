@@ -11,7 +11,7 @@ namespace {
 // at most.
 constexpr Duration kCpuReadGap = 1ms;
 
-// A third of the silence after which a gate lets a shadow stand in.
+// A third of the silence after which a gate doubts an owner.
 constexpr Duration kNotable = 10ms;
 constexpr Rate kLines{1, 10s};
 

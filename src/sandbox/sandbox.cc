@@ -175,6 +175,8 @@ void Sandbox::use_rpki(const rpki::Snapshot& snapshot) {
 
 void Sandbox::resume(Time now, Duration outage, Output out) {
   state_->forget_packets_passed_on();
+  // The gate has kept data frames waiting, for a second at most.
+  state_->forwarder.expect_late_frames(state_->clock(now), std::min<Duration>(outage, 1s));
   state_->journal_and_apply(now, input::Resume{outage}, out);
 }
 
@@ -191,22 +193,12 @@ void Sandbox::pass_on_waiting_packets(Time now) {
   state_->apply(time, input, {nowhere, nowhere});
 }
 
-void Sandbox::on_granted(wire::Original original) { state_->forwarder.on_granted(original); }
-
-void Sandbox::give_copies(Time now, Incarnation gate, const forwarding::Forwarder::GiveCopy& give) {
-  state_->forwarder.give_copies(state_->clock(now), gate, give);
-}
-
 void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
   state_->has_packets_passed_on = false;
   state_->forwarder.expect_late_frames(state_->clock(now), takes_over ? 2 * held : held);
   if (takes_over) state_->forwarder.refill_policers(held);
   if (state_->control.links().has_bfd())
     state_->journal_and_apply(now, input::EndHold{static_cast<uint32_t>(held / 1us)}, out);
-}
-
-void Sandbox::expect_repeated_frames(Time now) {
-  state_->forwarder.expect_repeated_frames(state_->clock(now));
 }
 
 void Sandbox::inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbours, Output out) {
@@ -293,10 +285,6 @@ Result<> Sandbox::replay(Time now, Bytes batch) {
   if (state.diverged)
     return fail("the copy diverged from its owner by input {}", state.control.progress().inputs);
   return Ok{};
-}
-
-void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
-  state_->forwarder.stand_in(state_->clock(now), frame, out);
 }
 
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }

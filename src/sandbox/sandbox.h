@@ -70,8 +70,9 @@ class Sandbox {
 
   // --- As the owner. Each of these is journalled, but for the packets that on_frame() only forwards.
 
-  // What comes of the packet itself goes to `answer`, and may be void if the gate has reclaimed it. What the
-  // control plane sends goes to `out`: it will not send that again for the packet's other copy.
+  // What comes of the packet itself goes to `answer`, and may be void if a gate of release 0.2.1 has
+  // reclaimed it. What the control plane sends goes to `out`: it will not send that again for the packet's
+  // other copy.
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out);
   void on_frame(Time now, const wire::Frame& frame, Output out) { on_frame(now, frame, out.frames, out); }
   void configure(Time now, const config::Router& config, Output out);
@@ -102,17 +103,9 @@ class Sandbox {
   void begin_hold(Time now, Duration longest);
   void end_hold(Time now, Duration held, bool takes_over, Output out);
 
-  // After a promotion; see forwarding::Forwarder.
-  void expect_repeated_frames(Time now);
-
   // The last input before a handover. It gives followers the packets that wait for a neighbour, and only the
   // copy that goes on with end_hold() sends them.
   void pass_on_waiting_packets(Time now);
-
-  // See io/datapath/parking.h. This is no input, as waiting packets are no part of the state.
-  void on_granted(wire::Original original);
-  void give_copies(Time now, Incarnation gate,
-                   const std::function<wire::Ticket(Duration age, const wire::Frame&)>& give);
 
   // The gate forwards to these from before a restart. We take over those that we do not know, and check them.
   void inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbours, Output out);
@@ -160,9 +153,6 @@ class Sandbox {
   // Fails if the batch is malformed or its outcome differs from the owner's. The copy then still forwards,
   // and can restart(), but must not resume.
   Result<> replay(Time now, Bytes batch);
-
-  // Forwards a data packet, or refuses it by ICMP, and changes no journalled state. Anything else is dropped.
-  void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
   // --- As either.
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// The records by which a host forwards a frame that stays at its gate. io/datapath/parking.h says how that
-// works.
+// The records by which a host forwards a frame that stays at its gate. Only gates of release 0.2.1 send
+// heads.
 
 #include "base/ids.h"
 #include "base/reader.h"
@@ -27,23 +27,7 @@ struct Splice {
   Ticket ticket{};
   uint8_t from = 0;
   uint16_t to = 0;
-
-  // With no bytes: the host keeps the packet, and asks to be granted it; or it leaves that to the owner.
-  static constexpr Splice keeping(Ticket ticket) { return {ticket, 1, 1}; }
-  static constexpr Splice deferring(Ticket ticket) { return {ticket, 2, 2}; }
-  bool operator==(const Splice&) const = default;
 };
-
-// In the record of a keeping splice: even once it is granted, the packet leaves by this gate only as a
-// sequel. Earlier builds do not do that, and give no port.
-inline constexpr Port kAlwaysSequel{Vni{}, {1}};
-
-// In the record of a deferring splice. IPv6 is folded, and neighbours that collide only share their room.
-inline Port next_hop_as_port(Vni circuit, const IpAddress& neighbour) {
-  Port port{circuit, {}};
-  for (Reader in(neighbour.bytes()); !in.empty();) port.via.value ^= in.u32();
-  return port;
-}
 
 inline void write(Writer& out, const Head& head) {
   Writer fields(out.extend(Head::kBytes));
@@ -60,6 +44,5 @@ inline void write(Writer& out, const Splice& splice) {
 }
 
 inline Head read_head(Reader& in) { return {Ticket{in.u32()}, in.u8(), in.u16()}; }
-inline Splice read_splice(Reader& in) { return {Ticket{in.u32()}, in.u8(), in.u16()}; }
 
 }  // namespace perch::wire

@@ -46,7 +46,7 @@ void send_packet_of_death() {
   Buffer records(2 * (wire::RecordHeader::kBytes + kFrameBytes));
   Writer out(records);
   for (const CustomerId customer : {CustomerId{7}, GateAndHost::kCustomer})
-    wire::write(out, {wire::RecordKind::frame, customer, Epoch{2}}, kFrameBytes);
+    wire::write(out, {wire::RecordKind::frame, customer, Epoch{2}, {Vni{2}}}, kFrameBytes);
   const Buffer bundle = pair.host.bundle_from(GateAndHost::kGate.incarnation, records);
 
   const auto page = static_cast<size_t>(getpagesize());

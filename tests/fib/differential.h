@@ -68,10 +68,6 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     verdict_ = verdict;
     counted_on_ = circuit;
   }
-  [[nodiscard]] std::optional<wire::Original> keep_original() override {
-    verdict_ = wire::Verdict{raw(Drop::unresolved)};  // the packet would wait for its neighbour
-    return std::nullopt;
-  }
 
   void change_something() {
     const size_t kind = any_.below(32);
@@ -260,6 +256,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     counted_on_ = frame.port.vni;
     if (is_admitted(frame.port) && take_outer_mark(outer_class, marked.bytes))
       std::ignore = forwarder_.on_frame(now_, marked.frame(), *this);
+    if (!forwarder_.waiting().empty()) verdict_ = wire::Verdict{raw(Drop::unresolved)};
     forwarder_.forget_waiting();
     const std::vector<test::Sent> sent = sent_.take();
     const bool is_forwarded = verdict_ == wire::Verdict::forwarded && sent.size() == 1;

@@ -63,7 +63,8 @@ TEST(Neighbours, AreRefreshedWithoutAGap) {
   eastward(edge, "198.51.100.3");
   Capture out;
   const Sent frame = frame_of(Edge::hop_on(kWest), udp({"10.1.0.1", "198.51.100.3"}));
-  for (int i = 0; i < 6000; ++i, edge.run_for(100ms)) edge.forwarder.stand_in(edge.now, frame.frame(), out);
+  for (int i = 0; i < 6000; ++i, edge.run_for(100ms))
+    std::ignore = edge.forwarder.on_frame(edge.now, frame.frame(), out);
   EXPECT_EQ(out.take().size(), 6000u);
 }
 
@@ -158,37 +159,12 @@ TEST(Neighbours, PacketsOutwaitTwoLostRequestsWithinABoundInBytes) {
   }
 }
 
-// The gate lets such a frame out only if it has not given the original to a stand-in too.
 TEST(Neighbours, APacketIsNotSentWhenItsAnswerIsReadTooLate) {
   Edge edge;
   edge.send(kWest, udp({"10.1.0.1", "198.51.100.77"}));
   edge.now += 1min;  // the host is paused
   edge.send(arp(Edge::hop_on(kEast), wire::ArpOperation::reply, ip("198.51.100.77"), ip("198.51.100.1")));
   EXPECT_EQ(edge.forwarder.meters().forwarded, 0u);
-}
-
-TEST(Neighbours, APacketThatHasWaitedNamesItsParkedOriginal) {
-  struct Gate final : wire::FrameSink {
-    MutableBytes add_frame(wire::Port port, size_t size) override { return frames.add_frame(port, size); }
-    [[nodiscard]] std::optional<wire::Original> keep_original() override { return answering; }
-    MutableBytes add_sequel(wire::Original original, wire::Port port, size_t size) override {
-      sequels_of.push_back(original.ticket);
-      return add_frame(port, size);
-    }
-
-    std::optional<wire::Original> answering;
-    std::vector<wire::Ticket> sequels_of;
-    Capture frames;
-  } gate;
-
-  Edge edge;
-  const Sent packet = frame_of(Edge::hop_on(kWest), udp({.from = "10.1.0.1", .to = "198.51.100.77"}));
-  gate.answering = {Incarnation{2}, wire::Ticket{5}};
-  ASSERT_EQ(edge.forwarder.on_frame(edge.now, packet.frame(), gate).kind,
-            forwarding::Referral::Kind::resolve);
-  gate.answering.reset();
-  edge.forwarder.release_waiting(edge.now + 3s, gate);  // to say that the host is unreachable
-  EXPECT_THAT(gate.sequels_of, ElementsAre(wire::Ticket{5}));
 }
 
 TEST(Neighbours, APacketThatComesAfterTheLastRequestGetsOneOfItsOwn) {

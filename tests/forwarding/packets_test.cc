@@ -270,33 +270,6 @@ TEST(Limits, AStrangersSynsLeaveRoomForTheCustomersRoutersUnderALowLimit) {
       testing::SizeIs(1));
 }
 
-TEST(StandIn, ForwardsButNeitherAsksForANeighbourNorSpeaksForTheSandbox) {
-  Edge edge;
-  Capture out;
-  for (const Buffer& packet :
-       {udp({"10.1.0.1", "10.2.0.1"}), udp({"10.1.0.1", "192.0.2.1"}), udp({"10.1.0.1", "198.51.100.3"}),
-        icmp("10.1.0.1", "192.0.2.1", wire::kEchoRequest)}) {
-    edge.forwarder.stand_in(edge.now, frame_of(Edge::hop_on(kWest), packet).frame(), out);
-  }
-  EXPECT_EQ(out.take().size(), 1u);
-  EXPECT_EQ(edge.drops(), "unresolved 1, standing_in 2");
-}
-
-TEST(StandIn, SendsTheErrorsThatTheOwnerWould) {
-  for (const auto& [circuit, packet] : std::vector<std::pair<Vni, Buffer>>{
-           {kWest, udp({.from = "10.1.0.1", .to = "10.2.0.1", .ttl = 1})},
-           {kWest, udp({.from = "2001:db8:100::1", .to = "2001:db8:200::1", .size = 1501})},
-           {kWest, udp({"10.1.0.1", "10.7.0.1"})},
-           {kCore, from_backbone(udp({.from = "10.9.0.1", .to = "10.2.0.1", .ttl = 1}))}}) {
-    Edge edge;
-    const std::vector<Sent> by_owner = edge.send(circuit, packet);
-    ASSERT_EQ(by_owner.size(), 1u);
-    Capture out;
-    edge.forwarder.stand_in(edge.now, frame_of(Edge::hop_on(circuit), packet).frame(), out);
-    EXPECT_TRUE(out.take() == by_owner) << edge.describe(by_owner[0]);
-  }
-}
-
 TEST(BetweenPes, APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne) {
   Edge edge;
   const Buffer packet = udp({"10.1.0.1", "10.9.0.1"});

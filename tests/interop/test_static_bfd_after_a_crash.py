@@ -1,6 +1,5 @@
 """A sandbox that is built anew does not know which next hops' BFD was down."""
 
-import time
 from contextlib import closing
 
 from backbone import Backbone

@@ -25,7 +25,7 @@ class TablePath : public testing::Test {
     configure_vrf(fib, customer, config);
     customer.state = Customer::State::assigned;
     customer.steering = Kind::open;
-    customer.data = customer.control = {host.get(), Epoch{2}};
+    customer.target = {host.get(), Epoch{2}};
     customer.vrf->begin_overlay();
     EXPECT_TRUE(customer.vrf->apply(network.time, fib::table_of(1)));
     customer.vrf->set_usable(true);
@@ -71,7 +71,8 @@ class TablePath : public testing::Test {
   Customer customer{Incarnation{1}, CustomerId{1}, fabric, nullptr};
 };
 
-TEST_F(TablePath, TakesOverWhatTheHostHasNotAnsweredFirstAndCountsEachOnce) {
+TEST_F(TablePath, TakesOverWhatWaitsForTheHostFirstAndCountsEachOnce) {
+  customer.is_owner_in_doubt = true;
   offer(1);
   offer(2);
   customer.steering = Kind::hold;
@@ -80,12 +81,12 @@ TEST_F(TablePath, TakesOverWhatTheHostHasNotAnsweredFirstAndCountsEachOnce) {
   fib.renew(owner, kNever);
   offer(4);
   EXPECT_THAT(end_round(), ElementsAre(1, 2, 3, 4));
-  EXPECT_EQ(customer.parked.find(wire::Ticket{0}), nullptr) << "so the host's late answer sends nothing";
   EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 4U);
   EXPECT_EQ(counts().forwarded_packets(), 4U);
 }
 
-TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileNoHostAnswers) {
+TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileTheOwnerIsInDoubt) {
+  customer.is_owner_in_doubt = true;
   fib.renew(owner, network.time + 10ms);
   offer(1);
   network.time += 10ms;
@@ -95,6 +96,18 @@ TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileNoHostAnswers) {
   EXPECT_FALSE(customer.vrf->allows_kernel());
   fib.renew(owner, kNever);
   EXPECT_THAT(end_round(), ElementsAre(2, 3)) << "though no further frame has come";
+}
+
+TEST_F(TablePath, ForwardsForACustomerOnlyWhileThatIsNotLeftToItsOwner) {
+  fib.renew(owner, kNever);
+  customer.is_left_to_owner = true;
+  offer(1);
+  customer.is_left_to_owner = false;
+  offer(2);
+  customer.is_left_to_owner = true;
+  offer(3);
+  EXPECT_THAT(end_round(), ElementsAre(2));
+  EXPECT_FALSE(customer.vrf->allows_kernel());
 }
 
 TEST_F(TablePath, GoesOnWhileAHandoverHoldsControlAndPuntedFrames) {
@@ -108,8 +121,7 @@ TEST_F(TablePath, GoesOnWhileAHandoverHoldsControlAndPuntedFrames) {
   EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 1U);
   customer.steering = Kind::open;
   EXPECT_THAT(end_round(), IsEmpty());
-  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 2U);
-  EXPECT_EQ(customer.parked.unanswered(), 1U) << "the punted packet counts once its host has answered";
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 3U);
 }
 
 TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {

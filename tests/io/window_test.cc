@@ -28,7 +28,7 @@ class Window : public testing::Test {
     customer.counters.configure(router, 0);
     customer.state = Customer::State::assigned;
     customer.steering = ownership::Steering::Kind::open;
-    customer.data = customer.control = {host.get(), Epoch{2}};
+    customer.target = {host.get(), Epoch{2}};
     return customer;
   }
 
@@ -38,13 +38,17 @@ class Window : public testing::Test {
                        packet.frame());
   }
 
-  // The host answers all that it has been sent. Returns how many that were.
+  // How many of the customer's frames the host has been sent since the last call. It reads them all.
   size_t answer(Customer& customer) {
-    uint32_t& next = next_ticket[customer.id];
-    const uint32_t first = next;
-    for (; customer.parked.find(wire::Ticket{next}) != nullptr; ++next)
-      dispatcher.unpark(customer, wire::Ticket{next});
-    return next - first;
+    proto::Counts counts;
+    customer.counters.write(counts);
+    const auto found = counts.circuits().find(raw(kCircuit));
+    const size_t all = found != counts.circuits().end() ? found->second.received_packets() : 0;
+    // No host echoes here, so only a new link has its whole window.
+    node::Watch next = fabric.watch({"host", Incarnation{++hosts}, {{2}, 7400}});
+    for (Customer& each : customers) each.target.link = next.get();
+    host = std::move(next);
+    return all - std::exchange(sent[customer.id], all);
   }
 
   void poll() {
@@ -62,38 +66,30 @@ class Window : public testing::Test {
   Egress egress{network, 9000, mtus, drops};
   Dispatcher dispatcher{fabric, network, fib, egress, drops};
   std::deque<Customer> customers;
-  std::map<CustomerId, uint32_t> next_ticket;
+  std::map<CustomerId, size_t> sent;
+  uint64_t hosts = 2;
 };
 
 TEST_F(Window, ABurstThroughALongAclWaitsAtTheGateAndIsNotLost) {
   Customer& costly = add_customer(1000);
-  Customer& cheap = add_customer(1);
   offer(costly, 5000);
-  offer(cheap, 5000);
-  EXPECT_EQ(answer(cheap), 5000u);
   for (size_t left = 5000; left > 0; poll()) {
-    const size_t sent = answer(costly);
-    ASSERT_GT(sent, 0u);
-    ASSERT_LE(sent, 400u);
-    left -= sent;
+    const size_t frames = answer(costly);
+    ASSERT_GT(frames, 0u);
+    ASSERT_LE(frames * costly.attachment.acl_cost() / kMillisecond, 12u) << "ms";
+    left -= frames;
   }
   EXPECT_TRUE(costly.backlog.empty());
 }
 
-TEST_F(Window, FloodersAtOneHostShareAPoolAndLeaveALightCustomerItsWay) {
-  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 2000);
-  for (int round = 0; round < 3; ++round, poll()) {
-    size_t frames = 0;
-    for (Customer& each : customers) {
-      const size_t own = answer(each);
-      EXPECT_GE(own, 5u);
-      frames += own;
-    }
-    EXPECT_LE(frames, 800u + 20 * 5);
-  }
-  Customer& light = add_customer(10);
-  offer(light, 400);
-  EXPECT_EQ(answer(light), 400u);
+TEST_F(Window, ALightCustomerHasItsTurnBesideAFlooder) {
+  Customer& costly = add_customer(1000);
+  Customer& light = add_customer(1);
+  offer(costly, 20'000);
+  offer(light, 100);
+  answer(costly);
+  poll();
+  EXPECT_EQ(answer(light), 100u);
 }
 
 // Every other gate may be doing the same to that host.
@@ -109,27 +105,12 @@ TEST_F(Window, FloodersBehindManyGatesDoNotAddUpAtOneHost) {
   }
 }
 
-TEST_F(Window, OpensAgainThoughAllItsHeadsWereLost) {
-  Customer& customer = add_customer(1000);
-  offer(customer, 500);
-  network.time += 10ms;
-  poll();
-  EXPECT_EQ(customer.parked.find(wire::Ticket{401}), nullptr);
-  next_ticket[customer.id] = 400;
-  EXPECT_EQ(answer(customer), 1u);
-  poll();
-  EXPECT_EQ(answer(customer), 99u);
-}
-
 TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
   Customer& heavy = add_customer(1);
   Customer& light = add_customer(1);
   network.present_load = {.is_overloaded = true, .is_behind = true};
   size_t heavy_frames = 0;
   for (uint64_t round = 0; round < 2000; ++round) {
-    // No host echoes here, so a link would soon count as congested.
-    host = fabric.watch({"host", Incarnation{10 + round}, {{2}, 7400}});
-    heavy.data = heavy.control = light.data = light.control = {host.get(), Epoch{2}};
     dispatcher.poll(network.time += 1ms);
     offer(heavy, 1000);
     offer(light, 10);
@@ -137,7 +118,7 @@ TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
     answer(light);
     ASSERT_LE(light.backlog.bytes(), 10 * (packet.frame().bytes.size() + 14));
   }
-  EXPECT_GE(next_ticket[light.id], 19'990u);
+  EXPECT_GE(sent[light.id], 19'990u);
   EXPECT_GT(heavy_frames, 0u);
   EXPECT_LT(heavy_frames, 1'000'000u);
   EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
@@ -166,8 +147,8 @@ TEST_F(Window, AGateWithLongRoundsLosesNothingInAsFewOfThem) {
     offer(customer, 1000);
   }
   network.present_load = {};
-  poll();
-  EXPECT_EQ(frames + answer(customer), 20'000u);
+  for (int window = 0; window < 2; ++window, frames += answer(customer)) poll();
+  EXPECT_EQ(frames, 20'000u);
 }
 
 TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
@@ -210,8 +191,6 @@ TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
   network.tick = 20us;
   size_t offered = 0;
   for (uint64_t round = 0; round < 200; ++round) {
-    host = fabric.watch({"host", Incarnation{10 + round}, {{2}, 7400}});
-    heavy.data = heavy.control = light.data = light.control = {host.get(), Epoch{2}};
     light.steering = round < 16 ? ownership::Steering::Kind::hold : ownership::Steering::Kind::open;
     offer(heavy, 1000);
     for (int i = 0; i < 10; ++i, ++offered)
@@ -221,7 +200,7 @@ TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
     answer(heavy);
     answer(light);
   }
-  EXPECT_EQ(next_ticket[light.id], offered);
+  EXPECT_EQ(sent[light.id], offered);
   EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
 }
 
@@ -229,28 +208,6 @@ TEST_F(Window, AFloodLeavesRoomForAHandover) {
   Customer& customer = add_customer(1000);
   offer(customer, 300'000);
   EXPECT_TRUE(dispatcher.can_hold(customer));
-}
-
-TEST_F(Window, FramesThatAreNotParkedCountAgainstTheLink) {
-  Customer& customer = add_customer(1000);
-  ParkingLot lot;
-  while (customer.parked.park(network.time, lot, packet.frame())) continue;  // until it is turned away
-  while (customer.parked.is_in_use()) customer.parked.sweep(lot);
-  offer(customer, 1000);
-  EXPECT_FALSE(customer.parked.is_in_use());
-  EXPECT_TRUE(host->is_congested());
-}
-
-// Each stays one frame under the window that it would have alone.
-TEST_F(Window, ManyCustomersJustUnderTheirWindowsDoNotAddUpAtOneHost) {
-  for (int i = 0; i < 40; ++i) add_customer(1000);
-  for (int round = 0; round < 3; ++round) {
-    for (Customer& each : customers) offer(each, 399);
-    poll();
-    size_t frames = 0;
-    for (Customer& each : customers) frames += answer(each);
-    EXPECT_LE(frames * customers.front().attachment.acl_cost() / kMillisecond, 30u) << "ms, round " << round;
-  }
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include "../forwarding/frames.h"
 #include "gate_and_host.h"
-#include "wire/head.h"
 #include "wire/vxlan.h"
 
 namespace perch::node {
@@ -41,7 +40,7 @@ TEST(Gate, PassesArpAndDhcpBesideAMulticastStream) {
   }
 }
 
-void expect_copies_to_be_paced(wire::RecordKind kind) {
+TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
   constexpr uint16_t kFrames = 30;
   constexpr uint32_t kSwitches = 256;
   GateAndHost site(/*host_owns=*/true, [](config::Router& router) {
@@ -54,19 +53,11 @@ void expect_copies_to_be_paced(wire::RecordKind kind) {
     const Buffer frame = test::frame_of({kLan, MacAddress{{2}}, test::mac(0x77)},
                                         test::udp({"192.0.2.1", "192.0.2.2", 68, number}))
                              .bytes;
-    Buffer payload;
-    if (kind == wire::RecordKind::splice) {
-      offer(site,
-            test::frame_of({kLan, test::mac(0x99), MacAddress{{2}}}, test::udp({"10.1.0.1", "192.0.2.2"})));
-      payload.resize(wire::Splice::kBytes);
-      Writer splice(payload);
-      wire::write(splice, wire::Splice{wire::Ticket{number}, 50, 60});
-    }
-    append(payload, frame);
-    Buffer record(wire::RecordHeader::kBytes + payload.size());
+    Buffer record(wire::RecordHeader::kBytes + frame.size());
     Writer out(record);
-    Writer(wire::write(out, {kind, GateAndHost::kCustomer, Epoch{2}, {kLan.vni}}, payload.size()))
-        .bytes(payload);
+    Writer(wire::write(out, {wire::RecordKind::frame, GateAndHost::kCustomer, Epoch{2}, {kLan.vni}},
+                       frame.size()))
+        .bytes(frame);
     site.gate.deliver(site.gate.bundle_from(GateAndHost::kHost.incarnation, record));
   }
   const Buffer client = copy_of(test::mac(0x77).octets);
@@ -77,11 +68,6 @@ void expect_copies_to_be_paced(wire::RecordKind kind) {
     copies = count_sent(site, client);
   }
   EXPECT_EQ(copies, kFrames * kSwitches);
-}
-
-TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
-  expect_copies_to_be_paced(wire::RecordKind::frame);
-  expect_copies_to_be_paced(wire::RecordKind::splice);
 }
 
 }  // namespace

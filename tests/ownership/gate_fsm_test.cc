@@ -18,13 +18,14 @@ TEST_F(RunningGate, LetsOutOnlyTheHostToWhichAnEpochBelongs) {
   EXPECT_FALSE(gate.lets_segment_out(kShadow.incarnation, Epoch{3}, {}, false));
 }
 
-TEST_F(RunningGate, StandsTheShadowInOnlyWhileTheOwnerIsInDoubt) {
+TEST_F(RunningGate, SaysWhileTheOwnerIsInDoubtAndLetsNoShadowOutMeanwhile) {
   peers.set(kOwner, Liveness::doubted);
   wait(1ms);
-  EXPECT_EQ(*gate.steering().stand_in, kShadow);
+  EXPECT_TRUE(gate.steering().is_owner_in_doubt);
+  EXPECT_FALSE(gate.lets_out(kShadow.incarnation, Epoch{3}));
   peers.set(kOwner, Liveness::up);
   wait(1ms);
-  EXPECT_EQ(gate.steering().stand_in, nullptr);
+  EXPECT_FALSE(gate.steering().is_owner_in_doubt);
   EXPECT_EQ(gate.epoch(), Epoch{2});
 }
 
@@ -44,7 +45,6 @@ TEST_F(RunningGate, GivesAnOwnerThatStalledWithItsShadowAMomentToWakeToo) {
   wait(1s);
   peers.set(kShadow, Liveness::up);
   wait(1ms);
-  EXPECT_EQ(*gate.steering().stand_in, kShadow);
   wait(kDownAfter - 1ms);
   EXPECT_EQ(gate.epoch(), Epoch{2});
   wait(1ms);
@@ -107,7 +107,6 @@ TEST_F(RunningGate, HasNoUseForAShadowThatWouldUndoConfig) {
   ASSERT_TRUE(gate.lets_segment_out(kOwner.incarnation, Epoch{2}, {{Epoch{2}, 17}, Revision{5}}, true));
   peers.set(kOwner, Liveness::gone);
   wait(1ms);
-  EXPECT_EQ(gate.steering().stand_in, nullptr);
   EXPECT_EQ(gate.epoch(), Epoch{2});
   tell(kShadow, ServeAck{Epoch{2}, {}, {.assigned = Revision{5}}});
   EXPECT_EQ(gate.epoch(), Epoch{3});
@@ -118,7 +117,6 @@ TEST_F(RunningGate, NotesConfigBeforeTheOwnerActsOnIt) {
   EXPECT_EQ(peers.take<Serve>(kOwner)->noted, Revision{5});
   peers.set(kOwner, Liveness::gone);
   wait(1ms);
-  EXPECT_EQ(gate.steering().stand_in, nullptr);
   EXPECT_EQ(gate.epoch(), Epoch{2});
 }
 
@@ -163,20 +161,6 @@ TEST_F(RunningGate, HoldsFramesUntilTheOwnersLastFrameAndTheMarkerAreBothIn) {
   tell(kOwner, Stopped{attempt});
   EXPECT_EQ(*gate.steering().owner, kTarget);
   EXPECT_FALSE(gate.lets_out(kOwner.incarnation, Epoch{2}));
-}
-
-TEST_F(RunningGate, ChangesNoTermWhileAStandInMayStillHaveFrames) {
-  peers.answered_until = now;
-  peers.set(kOwner, Liveness::doubted);
-  wait(1ms);
-  peers.set(kOwner, Liveness::up);
-  wait(300ms);
-  wait(300ms);
-  propose(kMove);
-  EXPECT_FALSE(peers.take<Marker>(kOwner));
-  peers.answered_until = now;
-  wait(1ms);
-  EXPECT_TRUE(peers.take<Marker>(kOwner));
 }
 
 TEST_F(RunningGate, CallsOffAHandoverWhoseMarkerIsLate) {

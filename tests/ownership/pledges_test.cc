@@ -53,10 +53,9 @@ class GateInDoubt : public GateTest {
   bool lets_shadow_out() { return gate.lets_out(kShadow.incarnation, Epoch{3}); }
 };
 
-TEST_F(GateInDoubt, NeitherLetsTheShadowStandInNorPromotesItWithoutAPledge) {
+TEST_F(GateInDoubt, DoesNotPromoteTheShadowWithoutAPledge) {
   peers.set(kOwner, Liveness::down);
   wait(1ms);
-  EXPECT_EQ(gate.steering().stand_in, nullptr);
   EXPECT_FALSE(lets_shadow_out());
   tell(kStandby, Pledged{peers.take<PledgeRequest>(kStandby).value()});
   EXPECT_EQ(gate.epoch(), Epoch{3});
@@ -66,16 +65,17 @@ TEST_F(GateInDoubt, NeitherLetsTheShadowStandInNorPromotesItWithoutAPledge) {
   EXPECT_FALSE(peers.take<PledgeRequest>(kStandby)) << "it gave the pledge back after the promotion";
 }
 
-TEST_F(GateInDoubt, ShutsTheShadowOutBeforeItGivesThePledgeBack) {
+TEST_F(GateInDoubt, PromotesByNoPledgeThatItHasGivenBack) {
   peers.set(kOwner, Liveness::doubted);
   wait(1ms);
   tell(kStandby, Pledged{kAsk});
   peers.set(kOwner, Liveness::up);
   wait(1ms);
-  EXPECT_TRUE(lets_shadow_out());
   wait(kPledgeKeptFor);
   EXPECT_EQ(peers.take<PledgeRequest>(kStandby), kGiveBack);
   tell(kStandby, Pledged{kAsk});
+  peers.set(kOwner, Liveness::down);
+  wait(1ms);
   EXPECT_FALSE(lets_shadow_out());
 }
 

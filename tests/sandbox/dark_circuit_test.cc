@@ -28,7 +28,7 @@ class NewCircuit : public testing::Test {
   // For a packet from one branch of the west.
   size_t frames_sent(uint8_t from, uint8_t to, sandbox::Sandbox& by) {
     Capture out;
-    by.stand_in(vpn.now, vpn.packet(from, to).frame(), out);
+    by.on_frame(vpn.now, vpn.packet(from, to).frame(), {out, out});
     return std::ranges::count_if(out.take(),
                                  [&](const Sent& sent) { return sent.port.vni != Vni{100U + from}; });
   }

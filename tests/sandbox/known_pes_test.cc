@@ -71,18 +71,6 @@ TEST_F(KnownPes, OutlastARestartFromACopy) {
   EXPECT_FALSE(is_let_in(kStranger));
 }
 
-TEST_F(KnownPes, BindAStandIn) {
-  remove_reflector();
-  vpn.run_for(1s);
-  Capture out;
-  vpn.west.owner().stand_in(vpn.now, tunnel_from(kStranger).frame(), out);
-  EXPECT_EQ(out.take().size(), 0);
-  vpn.west.owner().stand_in(vpn.now, tunnel_from(kEastPe).frame(), out);
-  EXPECT_EQ(out.take().size(), 1);
-  vpn.west.owner().stand_in(vpn.now + 120s, tunnel_from(kEastPe).frame(), out);
-  EXPECT_EQ(out.take().size(), 0);
-}
-
 TEST_F(KnownPes, BindAReplacementThatHasNoRoutesOfTheBackbone) {
   vpn.east.crash();
   vpn.west.crash();

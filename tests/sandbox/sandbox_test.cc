@@ -70,19 +70,6 @@ TEST_F(Sandbox, DoesNotJournalWhatItForwards) {
   EXPECT_FALSE(vpn.west.owner().has_journal());
 }
 
-TEST_F(Sandbox, StandsInWithTheOwnersBytesAndThenGoesOnFollowing) {
-  Capture by_owner;
-  Capture by_shadow;
-  vpn.west.owner().on_frame(vpn.now, vpn.packet(1, 0).frame(), {by_owner, by_owner});
-  vpn.west.shadow().stand_in(vpn.now, vpn.packet(1, 0).frame(), by_shadow);
-  const wire::Hop hop{{Vni{101}}, mac(0x77), mac(2)};
-  vpn.west.shadow().stand_in(
-      vpn.now, arp(hop, wire::ArpOperation::request, ip("192.168.1.7"), ip("192.168.1.1")).frame(),
-      by_shadow);
-  EXPECT_TRUE(by_owner.take() == by_shadow.take());
-  EXPECT_NO_THROW(vpn.run_for(5s));
-}
-
 TEST_F(Sandbox, ResumesAfterACrashWithNoReset) {
   vpn.west.crash();
   vpn.branch(1).configure(

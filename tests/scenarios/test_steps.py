@@ -95,7 +95,7 @@ def test_partitions_and_loss(tmp_path, forwarding):
     assert report["violations"] == []
     owner_cut_off = report["steps"][1]
     if forwarding == "host":
-        assert owner_cut_off["worst_stall_ms"] >= 20  # its customers wait for a stand-in
+        assert owner_cut_off["worst_stall_ms"] >= 20  # its customers wait for the gate's doubt
     else:
         assert owner_cut_off["packets_lost"] == 0
     assert report["steps"][3]["nodes"] == ["controller-0", "io-0", "host-0"]

@@ -18,7 +18,7 @@ HEADER = struct.Struct("!B16sQBQQQQIQ")
 Header = namedtuple("Header", "version tag sequence kind sender receiver stamp echo lease_generation lease_until")
 VERSION = 5
 WATCHING, ANSWERING, GONE, HELLO, HELLO_BACK = range(5)
-FRAME, RELAYED, SIGNAL, HEAD, SPLICE, REFUSAL = 0, 3, 4, 5, 6, 7
+FRAME, RELAYED, SIGNAL = 0, 3, 4
 EVERY_PROTOCOL = socket.htons(3)
 
 

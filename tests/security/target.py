@@ -39,12 +39,6 @@ class Target:
         for tenant in (self.victim, self.mallory):
             eventually(lambda: tenant.west.reaches(tenant.east.address["ipv4"]))
 
-    def set_forwarding(self, forwarding):
-        self.backbone.site_config["forwarding"] = forwarding
-        self.backbone.apply()
-        eventually(lambda: all(tenant["forwarding"] == forwarding for tenant in (self.victim, self.mallory)))
-        self.await_service()
-
     def key_of(self, node):
         return self.world.folder / "site" / node / "node.pem"
 

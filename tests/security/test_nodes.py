@@ -6,7 +6,6 @@ import random
 import re
 import socket
 import ssl
-import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -14,14 +13,13 @@ from contextlib import closing
 import pytest
 from backbone import CORE_VNI
 from hosts import Ping
-from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, VERSION, FabricPeer, Tap, dribble,
+from intruder import (FABRIC_PORT, FRAME, GONE, HEADER, RELAYED, SIGNAL, VERSION, FabricPeer, Tap, dribble,
                       echo_request, ethernet, field, header_of, hello, labelled, message, record, reply_to, tls_context,
                       udp_packet, udp_socket, alternative, structure)
 from target import shared_target, target  # noqa: F401
 from world import eventually
 
 POISON = b"this is not from the owner"
-RIGHTFUL = "02c0ffee0001"  # a MAC that marks a frame
 
 
 class Owner:
@@ -60,14 +58,6 @@ class Owner:
     def frame(self, vni=None, epoch=None, source="10.1.2.2", kind=FRAME):
         frame = ethernet("ff:ff:ff:ff:ff:ff", self.mac, udp_packet(source, "10.1.1.2", 9, POISON))
         return record(kind, self.id, epoch or self.epoch, vni or self.tenant.west.vni, frame)
-
-    def splice(self, ticket, end, host, epoch=None, to="ff:ff:ff:ff:ff:ff"):
-        """Sends a parked frame, from behind its Ethernet header up to `end`, on the host's circuit."""
-        start = ethernet(to, self.mac, b"")
-        return record(SPLICE, self.id, epoch or self.epoch, host.vni, struct.pack("!IBH", ticket, len(start), end) + start)
-
-    def refusal(self, ticket, epoch=None):
-        return record(REFUSAL, self.id, epoch or self.epoch, 0, ticket.to_bytes(4))
 
     def speaker(self, name, address):
         peer = FabricPeer(self.target.world, address, self.target.key_of(name), self.gate_address)
@@ -125,56 +115,6 @@ def test_an_owner_cannot_use_another_customers_label_on_the_backbone(target):
             owner.send_with_its_key(record(FRAME, owner.id, owner.epoch, CORE_VNI, ethernet(mac, owner.mac, packet)))
         eventually(lambda: tap.saw(POISON), within_s=10)
     eventually(lambda: refused() > before, within_s=10)
-
-
-@pytest.fixture
-def forwarding_at_hosts(target):
-    """Only then is every frame parked."""
-    target.set_forwarding("host")
-    yield
-    target.set_forwarding("gate")
-
-
-@pytest.mark.usefixtures("forwarding_at_hosts")
-def test_a_parked_frame_is_its_own_owners_alone_and_only_as_far_as_it_goes(target):
-    victim, mallory = target.victim, target.mallory
-    if mallory["gate"] != victim["gate"]:
-        target.site.move("mallory", "gate")
-    owner, thief = Owner(target, victim), Owner(target, mallory)
-    as_owner, as_thief = (one.speaker(one.name, one.address) for one in (owner, thief))
-    as_bystander = owner.speaker(*target.rogue())
-    wire, east, mallorys = Tap(target.world), Tap(victim.east.machine), Tap(mallory.west.machine)
-    sender = victim.west.udp("ipv4")
-    kind_at = HEADER.size + 2
-
-    def attack_and_then_collect():
-        """The last splice is as the owner would write it. If that lets the frame out, no other took or recalled it."""
-        seen = len(wire.bundles(owner.gate_address, owner.address))
-        for _ in range(2):
-            sender.sendto(POISON, (victim.east.address["ipv4"], 9))
-        owners, thiefs = owner.next_header(), thief.next_header()
-        heads = [b for b in wire.bundles(owner.gate_address, owner.address)[seen:] if b[kind_at:][:1] == bytes([HEAD])]
-        assert heads
-        ticket, _, size = struct.unpack_from("!IBH", heads[0], HEADER.size + 22)
-        in_the_victims_name = owner.splice(ticket, size, victim.east) + owner.refusal(ticket)
-        as_bystander.send(as_bystander.sealed(owners._replace(sender=random.getrandbits(63)), in_the_victims_name))
-        thefts = thief.splice(ticket, size, mallory.west) + thief.refusal(ticket)
-        as_thief.send(as_thief.sealed(thiefs._replace(sequence=thiefs.sequence + 100), thefts))
-        stale = owner.splice(ticket, size, victim.east, owner.epoch + 2) + owner.refusal(ticket, owner.epoch + 2)
-        overlong = owner.splice(ticket, size + 1, victim.east) + owner.splice(ticket, 2 * size, victim.east)
-        as_owner.send(as_owner.sealed(owners, stale + overlong + owner.splice(ticket, size, victim.east, to=RIGHTFUL)))
-        time.sleep(0.3)
-        return east.saw(bytes.fromhex(RIGHTFUL))
-
-    # The owner never hears of the frames, so they stay parked for a second or two.
-    target.world.run("nft -f -", stdin=f"""table ip deaf {{ chain arrivals {{ type filter hook input priority 0;
-        ip saddr {owner.gate_address} udp dport {FABRIC_PORT} @th,{8 * (8 + kind_at)},8 {HEAD} drop; }}; }}""")
-    try:
-        eventually(attack_and_then_collect)
-    finally:
-        target.world.run("nft delete table ip deaf")
-    assert not mallorys.saw(POISON)
-    assert not east.saw(ethernet("ff:ff:ff:ff:ff:ff", owner.mac, b""))
 
 
 @pytest.mark.parametrize("claims, reason", [("itself", "stale_epoch"), ("the owner", "impostor"), ("its address too", "bad_seal")])

@@ -122,7 +122,7 @@ TEST_F(CircuitCounters, AreExactThroughAnOwnersCrash) {
   expect_exact_counts();
 }
 
-TEST_F(CircuitCounters, AreExactWhileAShadowStandsIn) {
+TEST_F(CircuitCounters, AreExactWhileAnOwnerStalls) {
   Machine& owner = holder_of("owner");
   owner.pause();
   timeline.run_for(250ms);

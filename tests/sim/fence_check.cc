@@ -1,7 +1,6 @@
 #include "fence_check.h"
 
 #include "base/archive.h"
-#include "io/datapath/parking.h"
 #include "io/underlay/echo.h"
 #include "io/underlay/flood_probes.h"
 #include "io/underlay/gateway_watch.h"
@@ -44,7 +43,6 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
                                }
                                tables_.on_sent(gate, record);
                                note_leave_ack(header, record);
-                               note_head(header, record);
                              });
   }
   if (socket == runtime::Socket::outside && sent) {
@@ -73,35 +71,16 @@ bool FenceCheck::History::has_left(Incarnation by, Epoch earlier) const {
   return left.contains({by, earlier}) || (latest != latest_terms.end() && latest->second > earlier);
 }
 
-void FenceCheck::note_head(const wire::FabricHeader& header, const wire::Record& record) {
-  if (record.header.kind != wire::RecordKind::head) return;
-  Reader payload(record.payload);
-  const wire::Ticket ticket = wire::read_head(payload).ticket;
-  heads_[{header.from, record.header.customer, ticket}] = copy_of(payload.rest());
-}
-
-// As much of the frame as the host has seen: all its headers.
-Buffer FenceCheck::spliced(Incarnation gate, const wire::Record& record) {
-  Reader in(record.payload);
-  const wire::Splice splice = wire::read_splice(in);
-  Bytes head = heads_[{gate, record.header.customer, splice.ticket}];
-  head = head.first(std::min<size_t>(splice.to, head.size()));
-  Buffer frame = copy_of(in.rest());
-  append(frame, head.subspan(std::min<size_t>(splice.from, head.size())));
-  return frame;
-}
-
 void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& header,
                              const wire::Record& record) {
   using enum wire::RecordKind;
   const wire::RecordKind kind = record.header.kind;
-  if (kind == signal || wire::is_between_gates(kind) || kind == refusal) return;
+  if (kind == signal || wire::is_between_gates(kind)) return;
   Round& round = rounds_[gate.address()];
   if (std::exchange(round.at, gate.now()) != gate.now()) round.origins.clear();
   const bool is_segment = wire::is_segment(kind);
-  const size_t frame_at = is_segment ? wire::Provenance::kBytes : kind == sequel ? sizeof(wire::Ticket) : 0;
-  const size_t key =
-      kind == splice ? digest(spliced(header.to, record)) : digest(record.payload.subspan(frame_at));
+  const size_t frame_at = is_segment ? wire::Provenance::kBytes : 0;
+  const size_t key = digest(record.payload.subspan(frame_at));
   Reader payload(record.payload);
   round.origins[key].push_back({record.header.customer, record.header.epoch, header.from, header.to,
                                 is_segment,
@@ -111,9 +90,6 @@ void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& head
 void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   const auto& origins = rounds_[gate.address()].origins;
   auto found = origins.find(digest(frame));
-  for (const bool tunnelled : {true, false}) {
-    if (found == origins.end()) found = origins.find(digest(frame.first(io::head_bytes(frame, tunnelled))));
-  }
   if (found == origins.end()) {
     if (!tables_.on_forwarded(gate, frame))
       complain_(fmt::format("{} let out a frame that no host had sent", gate.name()));
@@ -134,15 +110,11 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
 }
 
 // A gate that has been replaced, and has not left, may let out what it had queued, for a moment, as long as
-// the owner that it served is still the owner: that owner's own frames, and its stand-in's data packets (rule
-// 4).
+// the owner that it served is still the owner: that owner's own frames (rule 4).
 bool FenceCheck::is_in_order(Time now, const History& history, const Origin& origin) {
   if (history.has_left(origin.gate, ownership::term_of(origin.epoch))) return false;
   if (ownership::term_of(origin.epoch) >= history.term) return origin.epoch >= history.voice;
-  const bool is_stand_in = !origin.is_segment && origin.epoch == ownership::promoted(origin.epoch);
-  const bool is_for_owner = origin.host == history.owner ? origin.epoch > history.predecessors_epoch
-                                                         : is_stand_in && ownership::term_of(origin.epoch) >
-                                                                              history.predecessors_epoch;
+  const bool is_for_owner = origin.host == history.owner && origin.epoch > history.predecessors_epoch;
   const Time replaced_at = history.began_at.upper_bound(origin.epoch)->second;
   return is_for_owner && now < replaced_at + kLateFramesFor;
 }
@@ -167,8 +139,7 @@ void FenceCheck::check(const Machine& gate, const Origin& origin, bool is_arp) {
   if (term < history.term) return;
 
   const bool is_new_term = term != history.term;
-  // A promoted shadow begins with announcements. A stand-in sends only data, and may be the first in a term
-  // to.
+  // A promoted shadow begins with announcements.
   if (origin.is_segment || origin.epoch == term || is_arp) {
     if (origin.host != history.owner) history.predecessors_epoch = history.owners_epoch;
     history.owner = origin.host;

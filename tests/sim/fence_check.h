@@ -52,8 +52,6 @@ class FenceCheck {
   };
 
   void note_leave_ack(const wire::FabricHeader& header, const wire::Record& record);
-  void note_head(const wire::FabricHeader& header, const wire::Record& record);
-  Buffer spliced(Incarnation gate, const wire::Record& record);
   void note_origin(const Machine& gate, const wire::FabricHeader& header, const wire::Record& record);
   void on_let_out(const Machine& gate, Bytes frame);
   [[nodiscard]] static bool is_in_order(Time now, const History& history, const Origin& origin);
@@ -70,7 +68,6 @@ class FenceCheck {
   BundleReader bundles_;
   uint64_t terms_ = 0;
   std::map<Ipv4Address, Round> rounds_;
-  absl::flat_hash_map<std::tuple<Incarnation, CustomerId, wire::Ticket>, Buffer> heads_;  // by gate
   std::map<CustomerId, History> histories_;
 };
 

@@ -99,20 +99,20 @@ TEST_P(StarvedWithoutBfd, IsWaitedFor) {
 
 INSTANTIATE_TEST_SUITE_P(InEitherSeat, StarvedWithoutBfd, testing::Values("gate", "owner"));
 
-// A stand-in costs the gate more than the owner's late round costs the owner, and the table needs none.
+// A doubt costs the gate more than the owner's late round costs the owner, and the table needs none.
 TEST_F(SeatsTest, AnOwnerThatIsLateAgainAndAgainMakesNoWorkForItsGate) {
   start_customers();
   Machine& owner = holder_of("owner");
   const std::string gate = "nodes/" + holder_of("gate").name();
   timeline.run_for(2s);
-  const uint64_t before = get(gate).at("counters").at("stand_ins");
+  const uint64_t before = get(gate).at("counters").at("owner_doubts");
   for (int turn = 0; turn < 20; ++turn, timeline.run_for(20ms)) {
     owner.starve();
     timeline.run_for(100ms);
     owner.resume();
   }
   timeline.run_for(2s);
-  EXPECT_EQ(get(gate).at("counters").at("stand_ins"), before);
+  EXPECT_EQ(get(gate).at("counters").at("owner_doubts"), before);
   EXPECT_EQ(finish().packets_lost, 0u);
 }
 

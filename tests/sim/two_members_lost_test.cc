@@ -143,7 +143,7 @@ TEST_F(TwoMembersLost, TheOwnerGoesOnWhenGateAndShadowCrash) {
   expect_to_be_served_without_a_reset();
 }
 
-// The gate has given back the pledge that it took for the stand-in.
+// The gate has given back the pledge that it took in its doubt.
 TEST_F(TwoMembersLost, TheOwnerGoesOnAlthoughItWasOnceInDoubt) {
   stall_briefly(*owner);
   timeline.run_for(1s);

@@ -1,5 +1,5 @@
 // The gate notes a change of config, and the owner is cut off before it hears of that. So the shadow has not
-// replayed the change, and may not stand in.
+// replayed the change.
 
 #include "seats_fixture.h"
 

@@ -90,8 +90,8 @@ TEST_P(WaitingPacket, IsDeliveredOnceAfterAMove) {
 INSTANTIATE_TEST_SUITE_P(To, WaitingPacket, testing::Values("spare", "shadow", "standby"),
                          [](const auto& test) { return test.param; });
 
-// The gate reclaims the packet from the owner, and then from the stand-in. So the owner is sent it twice.
-class ReclaimedWaitingPacket : public WaitingPacket {
+// Both hosts are late while the packet is on its way.
+class LateWaitingPacket : public WaitingPacket {
  protected:
   // The seat is drained, unless a fault is to empty it.
   void expect_one_delivery(const std::string& drained_seat, const std::function<void()>& fault = {}) {
@@ -123,23 +123,22 @@ class ReclaimedWaitingPacket : public WaitingPacket {
 };
 
 // The control.
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnce) { expect_one_delivery(""); }
+TEST_F(LateWaitingPacket, IsDeliveredOnce) { expect_one_delivery(""); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) { expect_one_delivery("shadow"); }
+TEST_F(LateWaitingPacket, IsDeliveredOnceAfterAChangeOfShadow) { expect_one_delivery("shadow"); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfOwner) { expect_one_delivery("owner"); }
+TEST_F(LateWaitingPacket, IsDeliveredOnceAfterAChangeOfOwner) { expect_one_delivery("owner"); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterAChangeOfGate) { expect_one_delivery("gate"); }
+TEST_F(LateWaitingPacket, IsDeliveredOnceAfterAChangeOfGate) { expect_one_delivery("gate"); }
 
-TEST_F(ReclaimedWaitingPacket, IsDeliveredOnceAfterTheGateCrashes) {
+TEST_F(LateWaitingPacket, IsDeliveredOnceAfterTheGateCrashes) {
   Machine& gate = holder_of("gate");
   expect_one_delivery("gate", [&] { gate.power_off(); });
 }
 
-class GrantedPacket : public WaitingPacket {
+class KeptPacket : public WaitingPacket {
  protected:
-  // Sends packets until that seat has changed. Some reach the owner just before the marker, so that their
-  // grants come after it has stopped.
+  // Sends packets until that seat has changed. Some reach the owner just before the marker.
   void send_until_changed(const char* seat, const std::string& path, const Json& body) {
     timeline.run_for(3s);
     const Json before = get(customer);
@@ -171,7 +170,7 @@ class GrantedPacket : public WaitingPacket {
   int sent_ = 0;
 };
 
-TEST_F(GrantedPacket, OutlivesItsGate) {
+TEST_F(KeptPacket, OutlivesItsGate) {
   timeline.run_for(3s);
   const std::string standby = holder_of("standby").name();
   send_packet();
@@ -183,19 +182,7 @@ TEST_F(GrantedPacket, OutlivesItsGate) {
   EXPECT_EQ(delivered, 1);
 }
 
-TEST_F(GrantedPacket, OutlivesItsOwner) {
-  timeline.run_for(3s);
-  const std::string shadow = holder_of("shadow").name();
-  send_packet();
-  timeline.run_for(50ms);
-  holder_of("owner").power_off();
-  ASSERT_TRUE(becomes(customer, "/owner", shadow));
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
-}
-
-TEST_F(GrantedPacket, IsNotSentAgainIfItLeftBeforeThePromotion) {
+TEST_F(KeptPacket, IsNotSentAgainIfItLeftBeforeThePromotion) {
   timeline.run_for(3s);
   const std::string shadow = holder_of("shadow").name();
   send_packet();
@@ -210,7 +197,7 @@ TEST_F(GrantedPacket, IsNotSentAgainIfItLeftBeforeThePromotion) {
   EXPECT_EQ(delivered, 1);
 }
 
-TEST_F(GrantedPacket, IsNotSentByAReplacedOwnerThatWakes) {
+TEST_F(KeptPacket, IsNotSentByAReplacedOwnerThatWakes) {
   timeline.run_for(3s);
   Machine& owner = holder_of("owner");
   const std::string shadow = holder_of("shadow").name();
@@ -222,10 +209,10 @@ TEST_F(GrantedPacket, IsNotSentByAReplacedOwnerThatWakes) {
   owner.resume();
   answer_arp();
   timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
+  EXPECT_EQ(delivered, 0);
 }
 
-TEST_F(GrantedPacket, IsNotSentAgainIfItLeftAfterAMove) {
+TEST_F(KeptPacket, IsNotSentAgainIfItLeftAfterAMove) {
   timeline.run_for(3s);
   const std::string shadow = holder_of("shadow").name();
   send_packet();
@@ -239,7 +226,7 @@ TEST_F(GrantedPacket, IsNotSentAgainIfItLeftAfterAMove) {
   EXPECT_EQ(delivered, 1);
 }
 
-TEST_F(GrantedPacket, IsNotSentAgainByAFormerGateThatTakesOverWithThePromotedShadow) {
+TEST_F(KeptPacket, IsNotSentAgainByAFormerGateThatTakesOverWithThePromotedShadow) {
   timeline.run_for(3s);
   Machine& next_gate = holder_of("standby");
   send_packet();
@@ -258,92 +245,7 @@ TEST_F(GrantedPacket, IsNotSentAgainByAFormerGateThatTakesOverWithThePromotedSha
   EXPECT_EQ(delivered, 1);
 }
 
-// The parameter is the limit, of which the packets use half.
-class PolicedPacket : public WaitingPacket {};
-
-TEST_P(PolicedPacket, IsNotPolicedAgainAtAPromotion) {
-  constexpr int kPackets = 100;
-  Json config = get(customer)["config"];
-  if (GetParam() == std::string_view("rate_kbps")) {
-    config["circuits"][0]["rate_kbps"] = 800;
-  } else {
-    config["limits"]["data_pps"] = 100;
-  }
-  outside.shard().stop_load(timeline.now());
-  apply(config);
-  timeline.run_for(3s);
-  const std::string shadow = holder_of("shadow").name();
-  const Machine& gate = holder_of("gate");
-  for (int i = 0; i < kPackets; ++i, timeline.run_for(20ms)) send_packet(gate, kSlowHost, 966);
-  holder_of("owner").power_off();
-  ASSERT_TRUE(becomes(customer, "/owner", shadow));
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, kPackets);
-}
-
-INSTANTIATE_TEST_SUITE_P(By, PolicedPacket, testing::Values("rate_kbps", "data_pps"),
-                         [](const auto& test) { return test.param; });
-
-TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
-  timeline.run_for(3s);
-  Machine& owner = holder_of("owner");
-  Machine& standby = holder_of("standby");
-  send_packet();
-  timeline.run_for(50ms);
-  owner.power_off();
-  standby.power_off();
-  timeline.run_for(2s);
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
-}
-
-TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
-  timeline.run_for(3s);
-  const std::string shadow = holder_of("shadow").name();
-  send_packet();
-  timeline.run_for(50ms);
-  call("POST", customer + "/move", {{"to", shadow}});
-  ASSERT_TRUE(becomes(customer, "/owner", shadow));
-  timeline.run_for(500ms);
-  holder_of("owner").power_off();
-  timeline.run_for(1s);
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
-}
-
-TEST_F(GrantedPacket, OutlivesAMoveOfTheGateAndThenTheOwner) {
-  timeline.run_for(3s);
-  const std::string standby = holder_of("standby").name();
-  send_packet();
-  timeline.run_for(50ms);
-  call("POST", customer + "/move", {{"to", standby}});
-  ASSERT_TRUE(becomes(customer, "/gate", standby));
-  timeline.run_for(500ms);
-  holder_of("owner").power_off();
-  timeline.run_for(1s);
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
-}
-
-TEST_F(GrantedPacket, OutlivesItsGateAndThenItsOwner) {
-  timeline.run_for(3s);
-  Machine& owner = holder_of("owner");
-  send_packet();
-  timeline.run_for(50ms);
-  holder_of("gate").power_off();
-  timeline.run_for(1s);
-  owner.power_off();
-  timeline.run_for(1s);
-  answer_arp();
-  timeline.run_for(4s);
-  EXPECT_EQ(delivered, 1);
-}
-
-TEST_F(GrantedPacket, IsNotSentAgainByTheNextGateIfItLeftThere) {
+TEST_F(KeptPacket, IsNotSentAgainByTheNextGateIfItLeftThere) {
   timeline.run_for(3s);
   const std::string standby = holder_of("standby").name();
   send_packet();
@@ -357,7 +259,7 @@ TEST_F(GrantedPacket, IsNotSentAgainByTheNextGateIfItLeftThere) {
   EXPECT_EQ(delivered, 1);
 }
 
-TEST_F(GrantedPacket, OutlivesAMoveOfTheOwnerAndThenOfTheGate) {
+TEST_F(KeptPacket, OutlivesAMoveOfTheOwnerAndThenOfTheGate) {
   send_until_changed("owner", customer + "/move", {{"to", holder_of("shadow").name()}});
   const std::string standby = holder_of("standby").name();
   call("POST", customer + "/move", {{"to", standby}});
@@ -365,7 +267,7 @@ TEST_F(GrantedPacket, OutlivesAMoveOfTheOwnerAndThenOfTheGate) {
   expect_all_delivered_once();
 }
 
-TEST_F(GrantedPacket, OutlivesADrainOfOwnerAndGateTogether) {
+TEST_F(KeptPacket, OutlivesADrainOfOwnerAndGateTogether) {
   const Json before = get(customer);
   send_until_changed("owner", "drain", {{"nodes", {before["owner"], before["gate"]}}});
   timeline.run_for(500ms);
@@ -373,7 +275,7 @@ TEST_F(GrantedPacket, OutlivesADrainOfOwnerAndGateTogether) {
   expect_all_delivered_once();
 }
 
-// The packets reach the shadow while it stands in: the first because the gate reclaims it.
+// The packets wait at the gate, which doubts the owner.
 class DeferredPacket : public WaitingPacket {
  protected:
   void silence_the_owner_and_send(int dead_packets_before_each = 0) {
@@ -381,6 +283,7 @@ class DeferredPacket : public WaitingPacket {
     owner = &holder_of("owner");
     const Machine& gate = holder_of("gate");
     owner->pause();
+    timeline.run_for(50ms);
     for (int i = 0; i < kPackets; ++i, timeline.run_for(10ms)) {
       for (int dead = 0; dead < dead_packets_before_each; ++dead) send_packet(gate, kDeadHost, 1400);
       send_packet(gate);
@@ -424,9 +327,9 @@ TEST_F(DeferredPacket, IsDeliveredByThePromotedShadow) {
   EXPECT_NE(&holder_of("owner"), owner);
 }
 
-class StandIn : public WaitingPacket {};
+class DroppedPacket : public WaitingPacket {};
 
-TEST_P(StandIn, HasItsPacketsCounted) {
+TEST_P(DroppedPacket, IsCounted) {
   const bool stalls = GetParam() == std::string_view("stalled");
   constexpr Ipv4Address kMartian{0x7f000001};
   timeline.run_for(3s);
@@ -442,7 +345,7 @@ TEST_P(StandIn, HasItsPacketsCounted) {
   EXPECT_EQ(counted, 25);
 }
 
-INSTANTIATE_TEST_SUITE_P(Owner, StandIn, testing::Values("running", "stalled"),
+INSTANTIATE_TEST_SUITE_P(Owner, DroppedPacket, testing::Values("running", "stalled"),
                          [](const auto& test) { return test.param; });
 
 }  // namespace

@@ -129,7 +129,7 @@ bool CounterKeeper::answer(Time now, Reading& reading) {
                term) {  // a later term is bound by no copy of this
       const bool is_owner_heard =
           customer->steering == ownership::Steering::Kind::open &&
-          fabric_.liveness(customer->control.link->incarnation()) < ownership::Liveness::down;
+          fabric_.liveness(customer->target.link->incarnation()) < ownership::Liveness::down;
       if (found->second.sender.may_show(now, round, is_owner_heard)) continue;
       if (now < reading.until) return false;
       left_out.insert(raw(id));

@@ -4,7 +4,6 @@
 #include "io/tables/lookups.h"
 #include "io/tables/orphaned_table.h"
 #include "ownership/timing.h"
-#include "wire/waiting_copy.h"
 
 namespace perch::io {
 namespace {
@@ -20,13 +19,6 @@ constexpr size_t kMaxPuntedBytesEach = kMaxHeldBytesEach / 2;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
-constexpr Duration kSweepInterval = 1s;
-static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
-
-// As much, and for as long, as an owner would keep them.
-constexpr size_t kMaxDeferredBytes = 512 << 10;
-constexpr size_t kMaxDeferredBytesForOne = 128 << 10;
-constexpr Duration kLongestDeferral = 3s;
 
 // While the gate is overloaded.
 constexpr uint32_t kFramesInSpell = 32;
@@ -43,22 +35,12 @@ constexpr Duration kReleaseSlice = 50us;
 constexpr Duration kFromHookToSocket = 100us;
 constexpr Duration kLongestWaitForOrder = 10ms;  // in the socket; half of the delay that a move may cause
 
-constexpr Duration kAllPools = 32ms;  // at one host
-static_assert(kAllPools < ownership::kEchoSlack, "a host that is so far behind must still count as heard");
-constexpr Cost kLeastWindow = 50 * kMicrosecond;
-constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
-
-Cost unanswered_cost(const Customer& customer) {
-  return customer.parked.unanswered() * customer.attachment.acl_cost();
-}
+// At one host. A link's window is 8 ms of work, and a host that is 32 ms behind still counts as heard.
+constexpr uint32_t kWindowsAtOneHost = 4;
 
 void watch_backlog(Time now, Customer& customer) {
   customer.backlog_seen_at = now;
   customer.backlog_seen_bytes = customer.backlog.bytes();
-}
-
-bool goes_to_owner(const Customer& customer) {
-  return customer.steering == Kind::open && customer.data.link == customer.control.link;
 }
 
 bool has_way(const Customer& customer) {
@@ -73,7 +55,7 @@ bool is_useless(Time now, const Customer& customer, const Backlog& queue) {
 // A lease is renewed without a word to its customers, so those whose frames it would take on keep looking.
 bool awaits_lease(const Customer& customer) {
   return !customer.goes_by_table && !customer.is_left_to_owner && customer.vrf && customer.vrf->is_usable() &&
-         (!customer.backlog.empty() || customer.parked.unanswered() != 0);
+         !customer.backlog.empty();
 }
 
 bool is_taking_over(const Customer* customer) { return customer->vrf && customer->vrf->is_taking_over(); }
@@ -87,67 +69,13 @@ bool must_go_by_table(const Customer& customer) {
 bool will_owner_answer(const node::Fabric& fabric, const Customer& customer) {
   return customer.gate.state() == ownership::GateFsm::State::handing_over ||
          (customer.steering == Kind::open && !customer.gate.awaits_owner() &&
-          fabric.liveness(customer.control.link->incarnation()) == ownership::Liveness::up);
-}
-
-bool awaits_answer(Time now, const Customer& customer) {
-  return customer.parked.awaits_answer(now) && goes_to_owner(customer);
-}
-
-// These frames were counted when the last owner kept them, and will be again when the next one answers.
-Backlog discounted(Time now, Customer& customer, Backlog frames) {
-  Backlog same;
-  while (!frames.empty()) {
-    frames.pop().frames.drain([&](const wire::Frame& frame) {
-      if (const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni))
-        customer.counters.discount_received(circuit->index, frame.bytes.size());
-      same.push(now, frame);
-    });
-  }
-  return same;
-}
-
-template <typename Key>
-size_t count_of(const std::map<Key, size_t>& counts, Key key) {
-  const auto found = counts.find(key);
-  return found != counts.end() ? found->second : 0;
-}
-
-template <typename Key>
-void deduct(std::map<Key, size_t>& counts, Key key, size_t bytes) {
-  if ((counts[key] -= bytes) == 0) counts.erase(key);
+          fabric.liveness(customer.target.link->incarnation()) == ownership::Liveness::up);
 }
 
 }  // namespace
 
-// The owner's rule, so that neither a stream to a dead host nor a scan takes the room of the others.
-bool Dispatcher::Deferred::has_room(Vni from, wire::Port next_hop) const {
-  const size_t own = std::min(count_of(bytes_from, from), count_of(bytes_to, next_hop.vni));
-  return own + bytes < kMaxDeferredBytes && count_of(bytes_for_next_hop, next_hop) < kMaxDeferredBytesForOne;
-}
-
-void Dispatcher::Deferred::push(Packet packet) {
-  const size_t size = packet.frame.size();
-  bytes += size;
-  bytes_from[packet.port.vni] += size;
-  bytes_to[packet.next_hop.vni] += size;
-  bytes_for_next_hop[packet.next_hop] += size;
-  packets.push_back(std::move(packet));
-}
-
-void Dispatcher::Deferred::pop() {
-  const Packet& packet = packets.front();
-  const size_t size = packet.frame.size();
-  bytes -= size;
-  deduct(bytes_from, packet.port.vni, size);
-  deduct(bytes_to, packet.next_hop.vni, size);
-  deduct(bytes_for_next_hop, packet.next_hop, size);
-  packets.pop_front();
-}
-
 void Dispatcher::set_io_nodes(uint32_t count) {
-  const auto all = static_cast<Cost>(fabric_.stretched(kAllPools) / 1us) * kMicrosecond;
-  pool_ = std::min<Cost>(kLargestPool, all / std::max(count, 1u));
+  work_factor_ = std::max((count + kWindowsAtOneHost - 1) / kWindowsAtOneHost, 1u);
 }
 
 [[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, const Circuit& circuit, Plane plane,
@@ -162,19 +90,17 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   }
   if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
-  const bool must_wait =
-      customer.steering == Kind::hold ||
-      (plane == Plane::data &&
-       (!customer.backlog.empty() || customer.data.link->is_congested() || must_go_by_table(customer) ||
-        (load_.is_overloaded && has_had_its_share(customer))));
-  if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
+  const bool must_wait = customer.steering == Kind::hold ||
+                         (plane == Plane::data && (!customer.backlog.empty() || !takes_data(now, customer) ||
+                                                   must_go_by_table(customer) ||
+                                                   (load_.is_overloaded && has_had_its_share(customer))));
+  must_wait ? hold(now, customer, frame) : pass_on(customer, plane, frame);
 }
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
   if (customer.vrf && customer.vrf->is_usable()) review(customer);
   const bool has_choice = !customer.is_left_to_owner && !customer.awaits_announcements;
   if (customer.goes_by_table == (has_choice && customer.has_table_in_force(now))) return;
-  if (!customer.goes_by_table) reclaim(now, customer);
   customer.goes_by_table = !customer.goes_by_table;
   customer.set_kernel_forwarding(false);
 }
@@ -242,14 +168,13 @@ void Dispatcher::on_sender_moved(Time /*now*/, Customer& customer, const wire::F
   Writer out(header);
   wire::write_ethernet(
       out, {customer.attachment.mac(), wire::parse_ethernet(frame.bytes)->source, wire::EtherType::loopback});
-  send_whole(customer, Plane::control, {frame.port, header});
+  send(customer, {frame.port, header});
 }
 
 [[gnu::noinline]] void Dispatcher::punt(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
-  const bool must_wait =
-      customer.steering == Kind::hold ||
-      (plane == Plane::data && (!customer.punted.empty() || customer.data.link->is_congested()));
+  const bool must_wait = customer.steering == Kind::hold ||
+                         (plane == Plane::data && (!customer.punted.empty() || !takes_data(now, customer)));
   if (!must_wait) return send_punted(now, customer, plane, frame);
   // Half of the room is kept for control frames.
   const size_t before = customer.punted.bytes();
@@ -275,7 +200,7 @@ void Dispatcher::release_punted(Time now) {
   std::erase_if(punting_, [&](Customer* customer) {
     while (!customer->punted.empty()) {
       const bool useless = is_useless(now, *customer, customer->punted);
-      if (!useless && (!has_way(*customer) || customer->data.link->is_congested())) return false;
+      if (!useless && (!has_way(*customer) || !takes_data(now, *customer))) return false;
       const Backlog::Block block = customer->punted.pop();
       held_bytes_ -= block.frames.bytes();
       readmit(*customer, block.frames,
@@ -288,36 +213,34 @@ void Dispatcher::release_punted(Time now) {
   });
 }
 
+// The owner may have given this gate up during a stall of the gate's, and would then lose what it is sent.
+bool Dispatcher::takes_data(Time now, const Customer& customer) {
+  excuse_stall(now);
+  const node::Link& link = *customer.target.link;
+  if (customer.is_owner_in_doubt || link.is_congested()) return false;
+  if (now >= woke_at_ + kLongestHold || customer.steering != Kind::open) return true;
+  const Time lately = std::min(woke_at_ - 1ns, now - fabric_.stretched(ownership::kDoubtAfter));
+  return fabric_.has_answered(link.incarnation(), lately) ||
+         !fabric_.has_answered(link.incarnation(), Time{});
+}
+
 bool Dispatcher::has_had_its_share(Customer& customer) const {
   if (std::exchange(customer.spell, spell_) != spell_) customer.passed_in_spell = 0;
   return ++customer.passed_in_spell > kFramesInSpell;
 }
 
-// False if the frame must wait after all.
-bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (plane == Plane::data) {
-    if (awaits_window(now, customer)) return false;
-    if (park(now, customer, frame)) return true;
-    if (awaits_answer(now, customer)) return false;
-  }
-  send_unparked(customer, plane, frame);
-  return true;
-}
-
-// The few packets that a table cannot decide are parked, so that a host's crash loses none of them either.
 void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (plane == Plane::data && goes_to_owner(customer) && owes_lookups(customer))
+  if (plane == Plane::data && customer.steering == Kind::open && owes_lookups(customer))
     send_lookups(now, fabric_, customer, frame);
-  if (plane == Plane::control || !park(now, customer, frame)) send_unparked(customer, plane, frame);
+  pass_on(customer, plane, frame);
 }
 
-void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Frame& frame) {
+void Dispatcher::pass_on(Customer& customer, Plane plane, const wire::Frame& frame) {
   if (customer.steering == Kind::open) {
-    // The frame gets no answer, so only the link's window can count its work.
-    if (plane == Plane::data) customer.data.link->add_work(customer.attachment.acl_cost());
+    if (plane == Plane::data) customer.target.link->add_work(work_factor_ * customer.attachment.acl_cost());
     customer.count_received(frame);
   }
-  send_whole(customer, plane, frame);
+  send(customer, frame);
 }
 
 [[gnu::noinline]] void Dispatcher::answer_for_absent_owner(Time now, Customer& customer,
@@ -328,36 +251,16 @@ void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Fram
 }
 
 void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {
-  if (customer.steering == Kind::open) return send_whole(customer, Plane::control, frame);
+  if (customer.steering == Kind::open) return send(customer, frame);
   steer(now, customer, *customer.attachment.find_circuit(frame.port.vni), Plane::control, frame);
 }
 
-void Dispatcher::send_whole(const Customer& customer, Plane plane, const wire::Frame& frame) {
-  const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
+void Dispatcher::send(const Customer& customer, const wire::Frame& frame) {
+  const Customer::Target& target = customer.target;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
   const MutableBytes room =
       fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
-}
-
-bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
-  if (customer.steering != Kind::open || !customer.parked.is_welcome(now)) return false;
-  const bool whole =
-      customer.goes_by_table || !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
-  if (!customer.parked.is_in_use()) [[unlikely]]
-    parking_.push_back(&customer);
-  const auto head = customer.parked.park(now, lot_, frame);
-  if (!head) return false;
-  if (unanswered_cost(customer) >= kLeastWindow) [[unlikely]]
-    draw_on_pool(customer);
-  const bool from_core = frame.port.vni == customer.attachment.core().vni;
-  const Bytes start = whole ? frame.bytes : frame.bytes.first(head_bytes(frame.bytes, from_core));
-  Writer out(fabric_.add(*customer.data.link,
-                         {wire::RecordKind::head, customer.id, customer.data.epoch, frame.port},
-                         wire::Head::kBytes + start.size()));
-  wire::write(out, *head);
-  out.bytes(start);
-  return true;
 }
 
 [[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
@@ -375,7 +278,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   }
   if (customer.is_shed && before >= kModestBytes) return drop(Drop::overload);
   size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
-  if (!is_handover && has_full_window(customer)) limit = std::min(limit, kMaxBytesBehindWindow);
+  if (!is_handover && customer.attachment.acl_cost() != 0) limit = std::min(limit, kMaxBytesBehindWindow);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
     return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
@@ -387,6 +290,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
 void Dispatcher::excuse_stall(Time now) {
   const Duration stall = now - std::exchange(ran_at_, now) - fabric_.stretched(kLongestSpell);
   if (stall <= Duration{}) return;
+  woke_at_ = now;
   for (Customer* customer : waiting_)
     customer->backlog_seen_at = std::min(customer->backlog_seen_at + stall, now);
 }
@@ -395,110 +299,9 @@ bool Dispatcher::can_hold(const Customer& customer) const {
   return customer.backlog.bytes() < kMaxHeldBytesEach / 2 && held_bytes_ < kMaxHeldBytes / 4 * 3;
 }
 
-[[gnu::noinline]] void Dispatcher::grant(Customer& customer, node::Link& host, wire::Ticket ticket) {
-  send_grant(customer, host, ticket);
-  if (customer.steering == Kind::hold) customer.granted_in_hold.push_back(ticket);
-}
-
-void Dispatcher::repeat_grants(Customer& customer, node::Link& next_owner) {
-  for (const wire::Ticket ticket : std::exchange(customer.granted_in_hold, {}))
-    send_grant(customer, next_owner, ticket);
-}
-
-[[gnu::noinline]] void Dispatcher::take_copy(Time now, const Customer& customer, const wire::Record& record) {
-  Reader in(record.payload);
-  const wire::WaitingCopy copy = wire::read_waiting_copy(in);
-  const wire::Frame frame{record.header.port, in.rest()};
-  if (!in.ok() || !wire::parse_ethernet(frame.bytes) || frame.bytes.size() > wire::kMaxFrameBytes ||
-      record.header.epoch != customer.gate.epoch())
-    return drop(Drop::malformed);
-  granted_.keep(now - copy.age_ms * 1ms, customer.id, record.header.epoch, copy.ticket(), frame);
-}
-
-void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket) {
-  Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
-}
-
-[[gnu::noinline]] bool Dispatcher::on_sequel(Time now, const Customer& customer, Epoch owner,
-                                             wire::Ticket ticket) {
-  return granted_.on_sequel(now, customer.id, owner, ticket, customer.parked.find(ticket) != nullptr);
-}
-
-void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
-  using enum GrantedFrames::Succession;
-  GrantedFrames::Succession how = customer.gate.was_handed_over() ? handover : failure;
-  if (customer.gate.is_new_gate() && granted_.owner_of(customer.id) < ownership::term_of(owner))
-    how = by_other_gate;
-  Backlog frames = granted_.on_owner(now, customer.id, owner, how);
-  if (frames.empty()) return;
-  release_deferred(now);  // which came later
-  send_again(customer, discounted(now, customer, std::move(frames)));
-}
-
-[[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame,
-                                         wire::Port next_hop) {
-  Deferred& deferred = deferred_[customer.id];
-  deferred.customer = &customer;
-  if (!deferred.has_room(frame.port.vni, next_hop) || held_bytes_ >= kPlentyBytes)
-    return drop(Drop::hold_overflow);
-  deferred.push({now, frame.port, next_hop, copy_of(frame.bytes)});
-  held_bytes_ += frame.bytes.size();
-}
-
-// Once there is no stand-in they join the backlog, which knows what to do in a hold or after this gate's
-// leaving.
-void Dispatcher::release_deferred(Time now) {
-  for (auto& [id, deferred] : deferred_) {
-    Customer* customer = deferred.customer;
-    const bool has_stand_in = customer->steering == Kind::open && !goes_to_owner(*customer);
-    Backlog frames;
-    for (; !deferred.packets.empty(); deferred.pop()) {
-      const auto& [since, port, next_hop, frame] = deferred.packets.front();
-      const bool is_overdue = now - since > kLongestDeferral;
-      if (has_stand_in && !is_overdue) break;
-      held_bytes_ -= frame.size();
-      is_overdue ? drop(Drop::hold_overflow) : frames.push(now, {port, frame});
-    }
-    send_again(*customer, std::move(frames));
-  }
-  std::erase_if(deferred_, [](const auto& entry) { return entry.second.packets.empty(); });
-}
-
-void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {
-  if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
-  ++recalls_;
-  Backlog frames;
-  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) { keep(now, frames, frame); });
-  send_again(customer, std::move(frames));
-}
-
-void Dispatcher::reclaim(Time now, Customer& customer) {
-  Backlog frames;
-  customer.parked.reclaim(now, lot_, kLongestHold, [&](const wire::Frame& frame) {
-    ++reclaimed_;
-    keep(now, frames, frame);
-  });
-  send_again(customer, std::move(frames));
-}
-
-void Dispatcher::keep(Time now, Backlog& frames, const wire::Frame& frame) {
-  held_bytes_ + frames.bytes() < kMaxHeldBytes ? frames.push(now, frame) : drop(Drop::hold_overflow);
-}
-
-// They go before the frames that came later and are waiting. Those that the table has punted have paid its
-// policers, and do not pass it again.
-void Dispatcher::send_again(Customer& customer, Backlog frames) {
-  Backlog& queue = customer.goes_by_table ? customer.punted : customer.backlog;
-  if (queue.empty() && !frames.empty()) (customer.goes_by_table ? punting_ : waiting_).push_back(&customer);
-  held_bytes_ += frames.bytes();
-  queue.put_before(std::move(frames));
-}
-
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
   excuse_stall(now);
-  count_pools();
-  release_deferred(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
   release_punted(now);
   const Time release_at = release(now);
@@ -512,39 +315,7 @@ Time Dispatcher::poll(Time now) {
     spell_began_at_ = now;
   }
   const Time review_at = std::ranges::any_of(in_review_, is_taking_over) ? now + kFromHookToSocket : kNever;
-  return std::min({release_at, review_at, sweep(now), punting_.empty() ? kNever : now + kLongestHold});
-}
-
-// The dynamic threshold of a shared-buffer switch: a customer may use as much as the pool has left.
-bool Dispatcher::has_full_window(const Customer& customer) const {
-  const Cost own = unanswered_cost(customer);
-  if (own < kLeastWindow) [[likely]]
-    return false;
-  const auto used = pools_used_.find(customer.data.link);
-  return used != pools_used_.end() && own + used->second >= pool_;
-}
-
-bool Dispatcher::awaits_window(Time now, const Customer& customer) const {
-  return has_full_window(customer) && customer.steering == Kind::open &&
-         customer.parked.has_head_younger_than(now, kWindowProbe);
-}
-
-// For a head that has just been sent.
-[[gnu::noinline]] void Dispatcher::draw_on_pool(Customer& customer) {
-  const bool is_first = !std::exchange(customer.draws_on_pool, true);
-  if (is_first) drawing_.push_back(&customer);
-  pools_used_[customer.data.link] += is_first ? unanswered_cost(customer) : customer.attachment.acl_cost();
-}
-
-// Gives back what has been answered.
-void Dispatcher::count_pools() {
-  pools_used_.clear();
-  std::erase_if(drawing_, [this](Customer* customer) {
-    const Cost own = unanswered_cost(*customer);
-    customer->draws_on_pool = own >= kLeastWindow;
-    if (customer->draws_on_pool) pools_used_[customer->data.link] += own;
-    return !customer->draws_on_pool;
-  });
+  return std::min({release_at, review_at, punting_.empty() ? kNever : now + kLongestHold});
 }
 
 uint64_t Dispatcher::allowance() const { return rounds_behind_ * kFramesInSpell; }
@@ -584,21 +355,21 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   if (customer.vrf) choose_path(now, customer);
   const bool useless = is_useless(now, customer, customer.backlog);
   if (!useless && !customer.goes_by_table &&
-      (!has_way(customer) || customer.data.link->is_congested() || awaits_answer(now, customer) ||
-       awaits_window(now, customer) || must_go_by_table(customer))) {
+      (!has_way(customer) || !takes_data(now, customer) || must_go_by_table(customer))) {
     watch_backlog(now, customer);
     return false;
   }
 
   const Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.frames.bytes();
-  Backlog kept;
+  Backlog kept;  // a block can be more work than a whole window
   readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
     if (customer.goes_by_table)
       return plane == Plane::data ? tables_.add(now, customer, circuit, frame)
                                   : punt(now, customer, plane, frame);
-    if (!pass_on(now, customer, plane, frame)) kept.push(block.since, frame);
+    plane == Plane::data && !takes_data(now, customer) ? kept.push(block.since, frame)
+                                                       : pass_on(customer, plane, frame);
   });
   tables_.run(now);
   held_bytes_ += kept.bytes();
@@ -606,23 +377,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   return true;
 }
 
-Time Dispatcher::sweep(Time now) {
-  if (now >= sweep_at_) {
-    sweep_at_ = now + kSweepInterval;
-    std::erase_if(parking_, [&](Customer* customer) {
-      customer->parked.sweep(lot_);
-      return !customer->parked.is_in_use();
-    });
-    lot_.trim();
-    granted_.sweep(now);
-  }
-  return parking_.empty() && granted_.empty() ? kNever : sweep_at_;
-}
-
 void Dispatcher::measure(Metrics& metrics) const {
-  metrics.add({"recalls_total", "Times that a host needed parked frames whole."}, recalls_);
-  metrics.add({"frames_reclaimed_total", "Frames that one host left unanswered, and that went to another."},
-              reclaimed_);
   metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, held_bytes_);
 }
 

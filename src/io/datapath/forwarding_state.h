@@ -1,12 +1,12 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "io/datapath/attachment.h"
 #include "io/datapath/backlog.h"
 #include "io/datapath/circuit_counters.h"
 #include "io/datapath/control_policer.h"
 #include "io/datapath/data_policer.h"
 #include "io/datapath/known_sessions.h"
-#include "io/datapath/parking.h"
 #include "io/diagnostics/capture.h"
 #include "io/underlay/bypass_watch.h"
 #include "node/fabric.h"
@@ -18,12 +18,10 @@ namespace perch::io {
 struct ForwardingState {
   explicit ForwardingState(CustomerId customer) : id(customer) {}
 
-  // Where frames of one plane go, and under which epoch.
+  // Where frames go, and under which epoch.
   struct Target {
     node::Link* link = nullptr;
     Epoch epoch{};
-
-    bool operator==(const Target&) const = default;
   };
 
   enum class State : uint8_t {
@@ -62,7 +60,6 @@ struct ForwardingState {
     decided_in_user_space = 0;
   }
 
-  // For a frame that no host will be sent again.
   void count_received(const wire::Frame& frame) {
     if (const auto index = attachment.index_of(frame.port.vni))
       counters.count_received(*index, frame.bytes.size());
@@ -71,9 +68,9 @@ struct ForwardingState {
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
-  bool relays_backlog = false;        // to `data`, although the steering is closed
-  bool draws_on_pool = false;         // see dispatcher.h
-  bool is_shed = false;               // likewise
+  bool relays_backlog = false;        // to `target`, although the steering is closed
+  bool is_shed = false;               // see dispatcher.h
+  bool is_owner_in_doubt = false;     // likewise
   bool goes_by_table = false;         // likewise
   bool may_use_kernel = false;        // likewise
   bool is_left_to_owner = false;      // likewise
@@ -81,10 +78,8 @@ struct ForwardingState {
   std::unique_ptr<fib::Vrf> vrf;      // null if there is no room even for its circuits
   bool has_recovering_owner = false;  // and grants of a lease, so a lapse is brief
   bool awaits_announcements = false;  // its data is held; see Merge::kAnnouncedWithin
-  Target data;
-  Target control;
+  Target target;
   Backlog backlog;
-  Parked parked;
   uint64_t packets = 0;
   uint64_t decided_in_user_space = 0;  // by its Vrf, which counts them too; see collect_counts()
   uint32_t spell = 0;                  // see dispatcher.h

@@ -174,9 +174,6 @@ void Inbound::finish_group() {
     prefetch_between(match.circuit, match.circuit + 1);
   }
   for (const auto& [frame, match] : group) {
-    if (match.customer != nullptr) match.customer->parked.prefetch_next();
-  }
-  for (const auto& [frame, match] : group) {
     if (match.customer != nullptr) {
       admit(now, *match.customer, *match.circuit, frame);
     } else if (!spread_announcement(now, frame)) {

@@ -40,10 +40,9 @@ class Outbound {
   void broadcast(Time now, const Leaver& leaver, Bytes frame, const Broadcasts::Permit& permit);
   void let_out(Time now, Broadcasts::Waiting waiting);
   void prompt(Time now, Customer& customer);
-  void splice(Time now, const node::Bundle& bundle, const Leaver& leaver);
   void count_verdict(const Leaver& leaver);
-  void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
-  void transmit(const Leaver& leaver, Endpoint to, Bytes start, Bytes rest);
+  void send(Time now, const Leaver& leaver, Bytes frame);
+  void transmit(const Leaver& leaver, Endpoint to, Bytes frame);
   void drop(Drop reason) { drops_.count(reason); }
 
   Egress& egress_;

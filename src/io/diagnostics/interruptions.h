@@ -14,25 +14,22 @@ class Interruptions {
   struct Seen {
     std::optional<Time> held_since;
     Incarnation owner{};
-    Incarnation forwarder{};  // the owner, or its stand-in
-    bool has_stand_in = false;
+    bool is_in_doubt = false;
+    bool has_table_stepped_in = false;  // during that doubt
   };
 
   // Call while the fabric still watches the hosts in `seen`.
-  void note(Time now, CustomerId customer, const ownership::Steering& steering, const node::Fabric& fabric,
+  void note(Time now, const ownership::Steering& steering, bool has_table, const node::Fabric& fabric,
             Seen& seen);
 
-  [[nodiscard]] uint64_t stand_ins() const { return stand_ins_; }
+  [[nodiscard]] uint64_t doubts() const { return doubts_; }
   void measure(Metrics& metrics) const;
 
  private:
-  void note_stand_in(Time now, CustomerId customer, const ownership::Steering& steering);
-
   Histogram pauses_;
   Histogram until_forwarding_;
   Histogram until_routing_;
-  uint64_t stand_ins_ = 0;
-  Time next_log_at_{};
+  uint64_t doubts_ = 0;
 };
 
 }  // namespace perch::io

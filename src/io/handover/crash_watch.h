@@ -8,9 +8,9 @@
 // have had time to get new shadows. To the rules of ownership that is only a failure that is detected late.
 //
 // A host that hangs says its last words only after the gate would have promoted the shadow. So the wait
-// begins when its deputy says that it is stuck. The call may yet end, so that blames nobody, and the shadow
-// stands in. A host that is short of CPU takes longer over its last words than anybody waits for a silent
-// one, so the leader is told for as long as the deputy speaks.
+// begins when its deputy says that it is stuck. The call may yet end, so that blames nobody. A host that is
+// short of CPU takes longer over its last words than anybody waits for a silent one, so the leader is told
+// for as long as the deputy speaks.
 
 #include <map>
 

@@ -24,7 +24,6 @@ struct HandoverState {
     int times_both_ways = 0;      // in a row
   };
 
-  std::vector<wire::Ticket> granted_in_hold;
   std::unique_ptr<Merge> merge;
   BfdGrace bfd_grace;
   Epoch opened_in{};       // the term in which this node last became its gate

@@ -20,7 +20,7 @@ from .placements import Placements
 
 FAILOVER_S = 3  # after a customer has left a failed node: for switches to follow, and for the leader to tell us
 ONE_CRASH_S = 6  # to replace a gate that has no standby, an election included; it must fit in a hold time
-HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
+HOST_CRASH_S = 1  # its gate doubts it after 30 ms, and promotes its shadow after 400
 GATE_CRASH_S, LOST_UPLINK_S = 0.1, 0.5  # until the standby serves
 LOSSY_LINK_S = 5  # until one that loses 40% is given up
 HARMLESS_STALL_S = 0.12  # of a gate

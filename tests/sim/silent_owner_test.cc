@@ -6,12 +6,12 @@
 namespace perch::sim {
 namespace {
 
-class StandIn : public SiteTest {
+class SilentOwner : public SiteTest {
  protected:
-  StandIn() : SiteTest(quiet_sessions()) {}
+  explicit SilentOwner(lab::Scenario scenario = quiet_sessions()) : SiteTest(std::move(scenario)) {}
 
   static lab::Scenario quiet_sessions() {
-    lab::Scenario scenario{.name = "stand-in", .seed = 1};
+    lab::Scenario scenario{.name = "silent-owner", .seed = 1};
     scenario.groups.push_back({.name = "c", .hold_s = 90});
     scenario.load = {.pps = 1000, .size_bytes = 128};
     return scenario;
@@ -23,7 +23,7 @@ class StandIn : public SiteTest {
   }
 };
 
-TEST_F(StandIn, IsReadyAsSoonAsTheShadowHasCaughtUpThoughNoSessionSpeaks) {
+TEST_F(SilentOwner, DelaysNoPacketAfterItsShadowHasBeenBehind) {
   start_customers();
   Machine& owner = host("owner");
   Machine& shadow = host("shadow");
@@ -42,7 +42,7 @@ TEST_F(StandIn, IsReadyAsSoonAsTheShadowHasCaughtUpThoughNoSessionSpeaks) {
   EXPECT_LE(expect_that_nobody_noticed().delay.quantile(0.98), 10ms);
 }
 
-TEST_F(StandIn, IsSentWhatADeadOwnerLeftUnansweredSoThatNoPacketIsLost) {
+TEST_F(SilentOwner, ThatHasCrashedLosesNoPacket) {
   start_customers();
   timeline.run_for(1s);
   host("owner").kill();
@@ -50,7 +50,7 @@ TEST_F(StandIn, IsSentWhatADeadOwnerLeftUnansweredSoThatNoPacketIsLost) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
-TEST_F(StandIn, LosesAndReordersNothingHoweverLongTheOwnerStalls) {
+TEST_F(SilentOwner, LosesAndReordersNothingHoweverLongTheOwnerStalls) {
   start_customers();
   for (const Duration stall : {50ms, 200ms, 600ms, 1500ms}) {
     timeline.run_for(1s);
@@ -64,20 +64,7 @@ TEST_F(StandIn, LosesAndReordersNothingHoweverLongTheOwnerStalls) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
-TEST_F(StandIn, IsNotOvertakenByTheOwnerWhenThatIsBack) {
-  start_customers();
-  Machine& owner = host("owner");
-  for (const Machine* gate : site.io_nodes())
-    underlay.set_delay(host("shadow").address(), gate->address(), 8ms);
-  timeline.run_for(1s);
-  owner.pause();
-  timeline.run_for(200ms);
-  owner.resume();
-  timeline.run_for(1s);
-  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
-}
-
-TEST_F(StandIn, IsReadyThoughTheOwnerFailsJustAsANewTermStarts) {
+TEST_F(SilentOwner, StallsNoPacketThoughItFailsJustAsANewTermStarts) {
   start_customers();
   Machine& owner = host("owner");
   // The new gate's Serve reaches the shadow, but the owner never answers it or the shadow.
@@ -96,7 +83,40 @@ TEST_F(StandIn, IsReadyThoughTheOwnerFailsJustAsANewTermStarts) {
   EXPECT_LE(expect_that_nobody_noticed().worst_stall, 100ms);
 }
 
-TEST_F(StandIn, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
+// At 1,000 packets a second.
+class SilentOwnerThatForwards : public SilentOwner {
+ protected:
+  SilentOwnerThatForwards() : SilentOwner(forwarded_by("host", quiet_sessions())) {}
+
+  lab::Record finish() {
+    outside.shard().stop_load(timeline.now());
+    timeline.run_for(3s);
+    return outside.shard().finish(timeline.now());
+  }
+};
+
+TEST_F(SilentOwnerThatForwards, LosesOnlyWhatWasSentToItBeforeTheDoubt) {
+  start_customers();
+  timeline.run_for(1s);
+  host("owner").power_off();
+  timeline.run_for(2s);
+  const lab::Figures figures = finish().total();
+  EXPECT_LE(figures.packets_lost, 45u);
+  EXPECT_EQ(figures.session_resets, 0u);
+}
+
+TEST_F(SilentOwnerThatForwards, LosesNothingIfItWakesBeforeThePromotion) {
+  start_customers();
+  Machine& owner = host("owner");
+  owner.pause();
+  timeline.run_for(200ms);
+  owner.resume();
+  timeline.run_for(1s);
+  const lab::Figures figures = finish().total();
+  EXPECT_EQ(figures.packets_lost + figures.packets_duplicated, 0u);
+}
+
+TEST_F(SilentOwner, NeedsNoResetForANewCustomerWhoseHostDiesAsItsSessionsOpen) {
   for (Machine* one : site.hosts()) {
     for (Machine* other : site.hosts()) underlay.set_delay(one->address(), other->address(), 40ms);
   }
