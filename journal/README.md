@@ -75,7 +75,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [take-away-first](take-away-first.md) | What a revision adds stays dark until all that it or an earlier one removed has left the sandbox and its gate. The sandbox needs to know nothing of sales or tenants for that. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 | [two-borders-copies](two-borders-copies.md) | A sandbox still infers which copy is older, under [numbered rules](../src/border/rules.md) that Spin checks. Following one border for each RD lost in the model. |
-| [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. In both, the right answer is not in Perch's input. |
+| [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which is an open bug. |
 
 ## Packets and the machine
 
@@ -190,6 +190,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [quick-tests](quick-tests.md) | Stages overlap, headers are precompiled and lint is cached. From cold the sanitized stage still takes half an hour, and not the 15 minutes that were wanted. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [review-of-changed-tests](review-of-changed-tests.md) | Every test, checker and scenario that lost lines after a1e777d was read by a reviewer who wrote none of them. Those that excused more got their faults and assertions back. |
+| [review-of-the-third-releases-tests](review-of-the-third-releases-tests.md) | Every test and checker that was changed or deleted after af2ea8cd was read by a reviewer who wrote none of them. Nearly all that ask less follow a declared change of the product; one hid a bug that had come back. |
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
@@ -649,17 +650,18 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN21 | [Behind a border that is a quarter full, a new customer lacks its VPN's routes for up to a minute](bug-new-customer-waits-for-a-refresh.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
 | KN23, ZA1 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | limit |
-| KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | limit |
+| KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
 | KN29a, KN29 | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | fixed |
+| KN40b | [An invalid route is accepted if its customer loses both hosts while the RPKI caches are down](bug-restart-forgets-rpki-data.md) | open |
 | KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | fixed |
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | fixed |
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | fixed |
 | KN77b | [A failover to a standby that has missed a change of circuits resets sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
 | KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | fixed |
-| KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | limit |
+| KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
 | KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |

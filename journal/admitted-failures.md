@@ -59,12 +59,12 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN35 | Two owners after a restore | [KN35](bug-restore-misses-a-new-gate.md) |
 | KN36 | Strangers still exchange routes | [KN36](bug-ninth-partner-admits-strangers.md), beyond eight partners. The other ways: not tried. |
 | KN37 | The API does not check between sites | [KN37](bug-api-gives-away-another-sites-prefix.md) |
-| KN38 | A flood fills a receive queue | Not tried. The lab's card cannot show it. |
+| KN38 | A flood fills a receive queue | [KN38](bug-full-receive-queue-drops-blindly.md), [KN38b](bug-receive-queue-overflows-before-it-is-shared.md) |
 | KN39 | Forwarded packets pass no firewall | Not tried. [The manual](../docs/perchd.md) says so. |
-| KN40 | RPKI fails open | [KN40](bug-rpki-fails-open-after-a-move.md). Held withdrawals: [CR3](bug-first-rpki-cache-stops-routing.md) is a relative. |
+| KN40 | RPKI fails open | [KN40](bug-rpki-fails-open-after-a-move.md), [KN40b](bug-restart-forgets-rpki-data.md). Held withdrawals: [CR3](bug-first-rpki-cache-stops-routing.md) is a relative. |
 | KN41 | A revoked first token works again | [KN41](bug-first-token-on-new-machines.md) |
 | KN42 | The revocation list is copied by hand | Not tried. [The manual](../docs/security.md) says so. |
-| KN43 | A partner can announce another's prefix | Not tried |
+| KN43 | A partner can announce another's prefix | [KN43](bug-partner-announces-anothers-prefix.md), [KN43b](bug-partners-on-one-target.md) |
 | KN44 | A stored empty condition matches all | Not tried. By reading, no release could store one. |
 | KN45 | What a stolen key can do | Not tried |
 | KN46 | Exports exceed a gateway's limits | [KN46](bug-exports-beyond-a-gateways-limit.md) |
@@ -91,7 +91,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN57 | A gate is too slow for its BGP | [G503](bug-gate-too-slow-for-bgp.md) |
 | KN58 | The fleet on 1,000 machines | [KN58](bug-fleet-loses-packets-and-sessions.md) |
 | KN59 | `full-site` loses packets | [KN59](bug-full-site-fails-a-drain.md) |
-| KN60 | Losses with no fault | Not tried |
+| KN60 | Losses with no fault | [KN60](bug-one-customer-loses-packets-with-no-fault.md) |
 | KN61 | A patch overloads the other gates | [KN61](bug-patch-overloads-the-other-gates.md) |
 | KN62 | A border's shadow is behind | [RV16](bug-borders-shadow-is-behind.md) |
 | KN63 | Fast BFD behind EVPN, in a large site or with far routers | Not tried |

@@ -19,7 +19,7 @@ Bug G503. Fixed. Effect: overload.
 
 Reading more only moves the queue to the fabric. With shedding, one of three real cold starts of 75,000 sessions also had 66 expired hold timers, where four without it had none.
 
-**Fix.** Back pressure. A host knows by the gate's echo which of its segments are unread (`node/segment_window.h`). While more than eight are, and have waited for 15 ms,
+**Fixed in part.** Back pressure. A host knows by the gate's echo which of its segments are unread (`node/segment_window.h`). While more than eight are, and have waited for 15 ms,
 its sandboxes read no UPDATEs. So many changes share each segment, and TCP slows the peers. Timers go on, and so do keepalives and BFD.
 
 | the window closes at | a sandbox works anyway after | sessions reset in the test |
@@ -31,6 +31,6 @@ With the wider window, retransmissions began before the brake did, and then kept
 with many seeds. Borders and recovering sandboxes are not held back, as they have deadlines. Nor is a host whose own rounds are slow: it took its own lateness for
 the gate's, which `tests/sim/slow_host_test.cc` showed.
 
-**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.
+**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`. It is expected to fail, as G503b: 19 seeds of 50 reset sessions. So nothing would show it if this fix stopped working.
 
 **Cost.** While a gate stays behind, its customers' routing gets as little as one slice in 6 s.

@@ -1,6 +1,6 @@
 # Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent
 
-Bug KN27. Limit. Effect: routing.
+Bug KN27. Open. Effect: routing.
 
 **Found by** a reading of the project's own records, KN27.
 
@@ -8,7 +8,7 @@ Bug KN27. Limit. Effect: routing.
 
 **Cause.** The reflector [waits 60 s for its absent client](bug-restarted-reflector-waits-too-long.md), and sandboxes keep its routes for 115 s in all.
 
-**Why no design ends it.** Say that the only reflector is down for D, and then passes on nothing for W, as one of its clients is absent.
+**Why it was called a limit.** Say that the only reflector is down for D, and then passes on nothing for W, as one of its clients is absent.
 
 1. If D + W is over 120 s, a sandbox must drop the routes. In one history a far PE keeps its route. In another it crashes as the reflector does, and is back at once without that route.
    Both answer every probe, and the reflector says nothing in either, so the sandbox cannot tell them apart. Promise 4 has it drop the route in the second, so it does in the first.
@@ -19,6 +19,10 @@ Bug KN27. Limit. Effect: routing.
 So for every W there is a D under 120 s that loses live routes. All that Perch chooses is the W that it prints. At 30 s the case above would pass, and outages of 85 s would fail
 in its place, as would every table that takes over 30 s. That was not run.
 
-**What to do.** Run two reflectors, and print their config again after deleting a customer. Behind borders, a reflector waits for no sandbox.
+**Why it is none.** A review found that step 1 fails where the far PE is a sandbox, as it is in the test. A restarted sandbox answers probes with the age of its fault
+(`AreAnsweredWithTheAgeOfTheFaultForAsLongAsThatMatters` in `tests/sandbox/pe_watch_test.cc`), so the two histories differ, and the routes of a PE that has not crashed could stay.
+The argument holds only for other vendors' PEs. The loss after [a short offer](bug-short-offer-outlasts-its-recovery.md) has no marked test.
+
+**Until it is fixed.** Run two reflectors, and print their config again after deleting a customer. Behind borders, a reflector waits for no sandbox.
 
 **Test.** Expected to fail: `tests/interop/test_late_reflector_waits_for_an_absent_sandbox.py`.
