@@ -26,3 +26,16 @@ After their fixes 9a66ff08 and 1c361c45 were run alternately with borders, on 32
 | its hosts' CPU, s | 171, 173, 168 | 189, 177, 184 |
 
 The unfinished drain, with seed 129939, had one customer to go after four failed moves. Its logs were not kept. It may be [G621](bug-endless-work-holds-up-a-drain.md), as a border that has been copied must catch up with its owner.
+
+The failed handovers were traced, and [moves now converge](moves-converge.md). With borders and seed 61201, one run each on 32 cores that ran nothing else:
+
+| | af2ea8cd | 3cafa518 |
+| --- | --- | --- |
+| converged after, s | 122 | 114 |
+| the drain, s | 23 | 30 |
+| failed moves | 1 | 0 |
+| resets | 0 | 0 |
+| packets lost | 36,872 | 168,693 |
+| route delay at 99%; at worst, ms | 524; 2,994 | 164; 1,375 |
+
+In both the first loss was of `branch-224`, with no fault or move to account for it, as in [KN60](bug-one-customer-loses-packets-with-no-fault.md). It was not traced.
