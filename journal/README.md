@@ -639,6 +639,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
 | H21 | [A router that had negotiated a short hold time dropped live routes while the leader waited for dead hosts](bug-negotiated-hold-time.md) | fixed |
 | H25 | [With a long `linger_us`, a gate that dies after a false alarm resets fast BFD](bug-linger-stretches-a-false-alarm.md) | fixed |
+| HW1 | [Under `forwarding: host`, an owner that stalls and is replaced loses the packets that it was sent](bug-stalled-owner-loses-its-packets.md) | open |
 | I5 | [A quarantined customer's crash loop freezes its neighbours on the core](bug-crashed-solo-spins-its-deputy.md) | fixed |
 | K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
@@ -1010,7 +1011,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
 | G615 | [A drain stayed blocked for seconds after a narrow path had been mended](bug-audit-convicts-a-drain-after-a-narrow-path.md) | fixed |
 | G619 | [A border whose copy took over 20 s was copied again for ever, so its host could not be drained](bug-slow-copy-of-a-border-never-ends.md) | fixed |
-| G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | open |
+| G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | fixed |
+| G621b | [A busy border's move to a host that is very short of CPU does not end](bug-segments-outrun-a-slow-target.md) | open |
 | G622 | [Behind a switch that floods unicast, a gate's third move in quick succession could duplicate a packet](bug-quick-moves-duplicate-flooded-frames.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
