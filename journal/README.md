@@ -641,6 +641,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | H25 | [With a long `linger_us`, a gate that dies after a false alarm resets fast BFD](bug-linger-stretches-a-false-alarm.md) | fixed |
 | HW1 | [Under `forwarding: host`, an owner that stalls and is replaced loses the packets that it was sent](bug-stalled-owner-loses-its-packets.md) | open |
 | I5 | [A quarantined customer's crash loop freezes its neighbours on the core](bug-crashed-solo-spins-its-deputy.md) | fixed |
+| IS1 | [Routes that were discarded as loops stayed missing once they were none](bug-discarded-loops-stay-missing.md) | fixed |
+| IS2 | [A router without route refresh does not send again the loops that a former `max_prefix` discarded](bug-loops-of-a-router-without-refresh.md) | open |
+| IS3 | [A PE that passed its limit while a config was worked through kept its routes](bug-leak-during-a-walk-stays.md) | fixed |
 | K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
@@ -1094,6 +1097,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G603 | [No controller could lead on a store in which 0.1.0 had left an era or a receipt](bug-new-fields-in-untagged-records.md) | fixed |
 | G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
+| IS4 | [Undoing a trial by hand revoked the tokens that it had kept](bug-undone-trial-revokes-kept-tokens.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
 | LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |

@@ -55,10 +55,13 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
     refused_next_hop_ |= was_multihop && !is_multihop && received_routes(context.table) > 0;
     renumber(context);
   }
-  // Some of the loops that were discarded may be none now.
-  if (before.neighbour().max_prefix && config.neighbour().allowas_in > before.neighbour().allowas_in &&
-      session_.established() != nullptr)
-    ask_for_routes_again(context);
+  // Some of the loops that were discarded may be none now. Without the limit, no later config knows of them.
+  if (const Channel* channel = session_.established(); channel != nullptr && before.neighbour().max_prefix) {
+    const bool admits_more = config.neighbour().allowas_in > before.neighbour().allowas_in ||
+                             config.router().site.asn != before.router().site.asn;
+    if (admits_more || (!config.neighbour().max_prefix && channel->received().route_refresh))
+      ask_for_routes_again(context);
+  }
   enforce_max_prefix(context);
   update_export(context, before);
 }

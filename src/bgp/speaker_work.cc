@@ -50,6 +50,8 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   is_shedding || changes_wait ? table_.tidy() : work_on_table();
   if (was_taking_away && !table_.is_taking_away()) {
     for (Peer& peer : peers_) peer.enforce_max_prefix(context);
+    has_unowned_excess_ |= std::ranges::any_of(
+        table_.remote_pes(), [&](const auto& pe) { return pe.second.paths > context.budget.paths_of_a_pe; });
   }
   enforce_limits(context);
   if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -58,6 +59,56 @@ TEST_F(Echoes, AreAskedForAgainAndMeetTheLimitIfTheyCeaseToBeLoops) {
   run_for(1s);
   EXPECT_EQ(ce(1).last_notification(), "maximum number of prefixes reached");
   EXPECT_LE(ce(0).announced, 101U);
+}
+
+class FormerLoops : public Echoes {
+ protected:
+  static constexpr auto kPrefix = "20.0.0.0/24";
+
+  void discard_one() {
+    neighbour(1).max_prefix = {.limit = 100};
+    start();
+    ce(1).announce(kPrefix, through_a_hub());
+    settle();
+    ASSERT_EQ(table().routes(), 0U);
+  }
+
+  void reconfigure_and_answer() {
+    reconfigure();
+    settle();
+    if (!std::exchange(ce(1).refreshes, {}).empty()) ce(1).announce(kPrefix, through_a_hub());
+    settle();
+  }
+
+  void lift_the_limit_and_then_allow_it() {
+    neighbour(1).max_prefix.reset();
+    reconfigure_and_answer();
+    neighbour(1).allowas_in = 1;
+    reconfigure_and_answer();
+  }
+};
+
+TEST_F(FormerLoops, ComeBackThoughTheLimitWentBeforeTheyWereAllowed) {
+  discard_one();
+  lift_the_limit_and_then_allow_it();
+  EXPECT_TRUE(routes("20.0.0.1"));
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
+TEST_F(FormerLoops, ComeBackWhenTheSiteHasAnotherAs) {
+  neighbour(1).local_as = 64999;
+  discard_one();
+  config.site.asn = kSiteAsn + 1;
+  reconfigure_and_answer();
+  EXPECT_TRUE(routes("20.0.0.1"));
+}
+
+TEST_F(FormerLoops, ComeBackFromARouterThatCannotBeAsked) {
+  const KnownBug bug("IS2", "the route is missing");
+  ce(1).open.route_refresh = false;
+  discard_one();
+  lift_the_limit_and_then_allow_it();
+  EXPECT_TRUE(routes("20.0.0.1") || speaker().resets() > 0) << "the route is missing";
 }
 
 TEST_F(Echoes, AreNotTheRoutesThatAPolicyRejects) {

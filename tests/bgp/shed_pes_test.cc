@@ -123,6 +123,20 @@ TEST_F(SharedService, NeverDiscardsAPartnerThatALeakHasYetToOutgrow) {
   EXPECT_TRUE(reflector(0).refreshes.empty());
 }
 
+TEST_F(SharedService, DiscardsALeakThatEndsWhileAConfigIsWorkedThrough) {
+  constexpr uint32_t kLimit = 20'000;
+  config.customer.limits.routes = kLimit;
+  reconfigure();
+  announce_from(kFlorist, many_prefixes(kLimit));
+  config.customer.policies.back().terms.back().set.local_pref = 50;
+  configure(now);
+  ASSERT_TRUE(table().is_taking_away());
+  announce_from(kFlorist, many_prefixes(100, kLimit));
+  run_for(3s);
+  expect_only_the_florist_to_pay();
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
 TEST_F(SharedService, DiscardsOnlyThePeThatALoweredLimitLeavesOverIt) {
   announce_from(kFlorist, many_prefixes(50));
   config.customer.limits.routes = 40;

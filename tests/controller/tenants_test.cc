@@ -227,6 +227,13 @@ TEST_F(SoldCustomer, IsNotOneThatMovesHouseAndSaysSo) {
   EXPECT_TRUE(reads("seller"));
 }
 
+TEST_F(SoldCustomer, IsNotOneWhoseMoveOnTrialIsUndoneByHand) {
+  const Answer move = apply_with("confirm_within_s=500&keep_tokens=true", slot("bank", "64500:7", 5002));
+  ASSERT_EQ(move.status, 200);
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", move.body["revision"].get<int>() - 1}}).status, 200);
+  EXPECT_TRUE(reads("seller"));
+}
+
 using RenamedTenant = SoldCustomer;
 
 TEST_F(RenamedTenant, KeepsItsCustomersAndItsPartners) {

@@ -70,7 +70,7 @@ Response conflict_by_name(const Edit& edit, config::Problem problem) {
 Answer submit(const Call& call, Edit edit, const char* action,
               const std::function<void(Applied&)>& once_stored = {}) {
   edit.dry_run |= call.flag("dry_run");
-  edit.keeps_tokens = call.flag("keep_tokens");
+  edit.keeps_tokens |= call.flag("keep_tokens");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }

@@ -10,6 +10,8 @@ Result<Edit> rollback_to(const History& history, Revision revision) {
   // The latest revision can always be undone, even if it replaced one customer by another.
   edit.replaces =
       !history.revisions().empty() && raw(history.revisions().rbegin()->first) == raw(revision) + 1;
+  if (const RevisionRecord* trial = history.open_trial())
+    edit.keeps_tokens = edit.replaces && trial->keeps_tokens;
   for (auto& [name, record] : undo->customers) {
     if (record) {
       document.customers.push_back(std::move(record->config));
@@ -30,7 +32,6 @@ void end_lapsed_trial(const Cell& cell, Catalog& catalog, int64_t unix_time_s) {
   const Time began_at = cell.now();
   auto edit = rollback_to(history, Revision{raw(trial->revision) - 1});
   if (!edit) return history.note_obstacle(edit.error().message, 0s);
-  edit->keeps_tokens = trial->keeps_tokens;
   edit->signature = {.action = "rollback",
                      .author = "perch",
                      .unix_time_s = unix_time_s,
