@@ -1098,6 +1098,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | IS4 | [Undoing a trial by hand revoked the tokens that it had kept](bug-undone-trial-revokes-kept-tokens.md) | fixed |
+| IS5 | [A rollback does not undo a renaming if one of the tenant's customers was deleted since](bug-renaming-is-lost-with-a-deletion.md) | open |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
 | LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |

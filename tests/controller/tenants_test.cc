@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "edited_state.h"
 #include "security/token.h"
@@ -270,6 +271,17 @@ TEST_F(RenamedTenant, StaysTheSameThroughRollbacksAndARestore) {
   EXPECT_EQ(get("/v1/customers/slot")["config"]["tenant"], "bank");
   EXPECT_EQ(who(), seller);
   EXPECT_TRUE(reads("seller"));
+}
+
+TEST_F(RenamedTenant, GoesBackThoughItsCustomerWasDeletedAndBroughtBackSince) {
+  const KnownBug bug("IS5", "the renaming cannot be undone");
+  const Json renamed = rename("bank", "group").body.at("revision");
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  run_for(2s);
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", renamed}}).status, 200);
+  run_for(10s);
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", first_revision}}).status, 200)
+      << "the renaming cannot be undone";
 }
 
 TEST_F(RenamedTenant, TakesAlongWhatItHasGivenUp) {
