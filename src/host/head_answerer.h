@@ -17,9 +17,21 @@ class HeadAnswerer {
       refused_series_.reset();
       return false;
     }
-    refused_series_ = head.series;
-    Writer(gate.add(wire::RecordKind::refusal, {}, sizeof head.ticket)).u32(raw(head.ticket));
+    refuse(gate, head);
     return true;
+  }
+
+  // Such a gate sends heads to the shadow of a silent owner, and does not repeat them when it promotes that.
+  void note_unanswered(Incarnation gate, Epoch epoch, const wire::Head& head) {
+    if (unanswered_ && unanswered_->is_from(gate, epoch) && unanswered_->first.series == head.series) return;
+    unanswered_ = {gate, epoch, head};
+  }
+
+  // Asks for those again. `sink` leads to `gate`.
+  void take_over(const GateSink& sink, Incarnation gate, Epoch epoch) {
+    refused_series_.reset();
+    if (unanswered_ && unanswered_->is_from(gate, epoch)) refuse(sink, unanswered_->first);
+    unanswered_.reset();
   }
 
   // What comes of a whole head. All of it names the ticket, so none leaves if the gate has given the frame to
@@ -59,7 +71,21 @@ class HeadAnswerer {
   };
 
  private:
+  struct Unanswered {
+    Incarnation gate{};
+    Epoch epoch{};
+    wire::Head first;  // of its series
+
+    [[nodiscard]] bool is_from(Incarnation other, Epoch at) const { return gate == other && epoch == at; }
+  };
+
+  void refuse(const GateSink& gate, const wire::Head& head) {
+    refused_series_ = head.series;
+    Writer(gate.add(wire::RecordKind::refusal, {}, sizeof head.ticket)).u32(raw(head.ticket));
+  }
+
   std::optional<uint8_t> refused_series_;
+  std::optional<Unanswered> unanswered_;
 };
 
 }  // namespace perch::host

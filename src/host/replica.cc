@@ -72,6 +72,7 @@ bool Replica::on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Fram
                        const std::optional<wire::Head>& head) {
   if (!runs_for(gate, epoch)) [[unlikely]] {
     if (!fsm_.owns(gate.incarnation(), epoch)) on_stale_frame(now, gate, epoch);
+    if (head) heads_.note_unanswered(gate.incarnation(), epoch, *head);
     return false;
   }
   if (deaf_since_) mind_gate(now);  // or a frame from before the silence would pass for a peer's latest word

@@ -27,11 +27,12 @@ Tally::Takeover kind_of(const ownership::Serve& serve, bool resumes) {
 void Replica::take_over(Time now, const ownership::Serve& serve) {
   follower_.finish(now);
   deaf_since_.reset();
-  heads_ = {};
   shut_down_ = false;
   brake_ = {};
   stop_publishing();
   outbox_.open(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer, serve.epoch);
+  const node::Watch gate = host_.fabric.watch(fsm_.gate());
+  heads_.take_over({host_.fabric, *gate, port_.customer, serve.epoch}, gate->incarnation(), serve.epoch);
 
   // Rule 5: TCP goes on only from a copy that has everything that the gate let out.
   const bool resumes = has_reached(serve.high_water_mark);
