@@ -104,6 +104,7 @@ class IoNode final : public node::Member {
   void follow_steering(Time now, Customer& customer);
   Time prolong_bfd(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
+  [[nodiscard]] bool has_table_beyond_the_kernel() const;
 
   Drops drops_;
   Classifier classifier_;
@@ -723,12 +724,23 @@ void IoNode::measure(Metrics& metrics) {
   metrics.add({"gates", "Customers that this I/O node holds, as their gate or their standby."}, held_.size());
 }
 
+// Under `forwarding: host` that costs nothing.
+bool IoNode::has_table_beyond_the_kernel() const {
+  return fib_.overflow().used() != 0 && std::ranges::any_of(held_, [&](CustomerId id) {
+           const Customer& customer = *customers_.at(id);
+           return customer.vrf && customer.vrf->has_overflowed() && !customer.has_forwarding_host;
+         });
+}
+
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
   stalls_.report(now, report);
   evpn_routes_.report(now, report, all);
   report.set_table_bytes(fib_.used_bytes() + fib_.overflow().used());
   report.set_table_capacity_bytes(fib_.capacity_bytes());
+  if (settings().fast_path_fault && report.fast_path_fault().empty() && has_table_beyond_the_kernel())
+    report.set_fast_path_fault(
+        "some customers' tables do not fit in fast_path_mb; raise it, or add an I/O node");
   std::set<CustomerId> customers = take_changed();
   if (all) labels_.forget_expired(now);
   if (report.complete()) labels_.report(report);
