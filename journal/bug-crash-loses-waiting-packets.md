@@ -18,7 +18,7 @@ once a copy has been sent again, the gate drops whatever comes of the first.
 **Tried.** We expected the gate's table to make all this needless. It does not: a packet to an unresolved neighbour is one that the table cannot decide. Sent to the owner without being parked, it would be lost with any crash of the owner.
 To keep it at the gate alone would lose it with any crash of the gate, which it now outlives. So punted packets are parked and granted like any others.
 
-**Test.** `tests/sim/waiting_packet_move_test.cc`: `GrantedPacket.OutlivesItsOwner`, `OutlivesAMoveAndThenTheNewOwner`, `OutlivesItsOwnerAndTheStandby`, and the three `IsNotSent` cases; tests/io/granted_frames_test.cc (of 0.2.1).
+**Since then.** The fix and its tests went with [parking](hosts-take-whole-frames.md), so the loss is back: see [B39b](bug-waiting-packets-die-with-their-owner.md).
 
 **Cost.** A gate keeps up to 1 MB of copies for a customer and 32 MB for all, for 4 s at most. A packet that is sent again may wait another 3 s. It is policed again too, for which [B46's fix](bug-promotion-polices-twice.md) allows.
 The copies do not follow a change of gate: that is [G301](bug-new-gate-lacks-waiting-packets.md).

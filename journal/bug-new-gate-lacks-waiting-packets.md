@@ -12,6 +12,6 @@ Bug G301. Fixed. Effect: routing.
 
 **Fix.** The owner gives the next gate a copy of each such packet, under a ticket of its choosing (src/wire/waiting_copy.h (of 0.2.1)). The packet then leaves as a sequel, which ends the copy as any other.
 
-**Test.** `tests/sim/waiting_packet_move_test.cc`: `OutlivesAMoveOfTheGateAndThenTheOwner`, `OutlivesItsGateAndThenItsOwner`, `IsNotSentAgainByTheNextGateIfItLeftThere`.
+**Since then.** The fix and its tests went with [parking](hosts-take-whole-frames.md), so the loss is back: see [B39b](bug-waiting-packets-die-with-their-owner.md).
 
 **Cost.** Up to 512 kB for each customer at a change of gate, sent once. A field in `Serve` says that the gate takes such copies, so an older one is sent none.

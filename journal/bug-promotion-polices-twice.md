@@ -11,6 +11,6 @@ Bug B46. Fixed. Effect: routing.
 **Fix.** A promoted shadow gives its buckets for `rate_kbps` and `data_pps` the most that those packets can cost: 3 s of the rate, but no more than the 1 MB or 8,192 packets that a gate can have kept.
 What is unused after a second lapses. To mark each copy would be exact, but needs a new format. The tester's case now loses none in 5 stalls and 8 crashes.
 
-**Test.** `tests/sim/waiting_packet_move_test.cc`: `PolicedPacket.IsNotPolicedAgainAtAPromotion`.
+**Since then.** The fix and its test went with [parking](hosts-take-whole-frames.md): no gate sends waiting packets again.
 
 **Cost.** After a promotion, a circuit or customer above its limit may pass that much more, once. For that second the sandbox's bucket for `control_pps` also keeps up to 3 s of unused tokens; the gate's limit is unchanged.

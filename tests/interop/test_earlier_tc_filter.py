@@ -12,7 +12,7 @@ from world import REAL_ROOT, eventually
 pytestmark = [pytest.mark.long, pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 
-def play(world, priority):
+def play(world, priority, only_from_west=False):
     with closing(BehindBorders(world, io_apart=True)) as network:
         site, acme = network.site, network.add_customer("acme")
         west, east = Host(network, acme, 1), Host(network, acme, 2)
@@ -21,7 +21,8 @@ def play(world, priority):
         node = site.customer("acme")["standby"]
         machine = site.machines[node]
         # Takes every IPv4 packet and lets it pass, as a mirror, a policer or a monitoring agent does.
-        machine.run(f"tc filter add dev uplink ingress priority {priority} protocol ip u32 match u32 0 0 flowid 1:1")
+        match = f"ip src {west.machine.address}" if only_from_west else "u32 0 0"
+        machine.run(f"tc filter add dev uplink ingress priority {priority} protocol ip u32 match {match} flowid 1:1")
         site.perch(f"move acme --to {node}")
         eventually(lambda: west.reaches(east.address["ipv4"]))
         time.sleep(15)  # a new gate may look at every frame for 13 s
@@ -42,6 +43,11 @@ def play(world, priority):
 
 def test_a_filter_at_priority_1(world):
     play(world, priority=1)
+
+
+@pytest.mark.known_bug("PX8b", "packets went to the node's socket")
+def test_a_filter_that_takes_only_one_switchs_packets(world):
+    play(world, priority=1, only_from_west=True)
 
 
 def test_control_a_filter_behind_perchs(world):

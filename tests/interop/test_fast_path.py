@@ -91,7 +91,6 @@ def test_both_families_stay_in_the_kernel_and_moves_lose_nothing(vpn):
 @pytest.mark.long
 @pytest.mark.parametrize("started_vpn", ["tc"], indirect=True)
 def test_the_kernel_takes_over_from_a_new_gates_thread_in_order(vpn):
-    """With XDP on these virtual links, about one packet in a thousand is out of order with no move."""
     numbers, stop = [], threading.Event()
     with vpn.east.udp("ipv4") as receiver, vpn.west.udp("ipv4") as out:
         receiver.setblocking(False)
@@ -115,6 +114,41 @@ def test_the_kernel_takes_over_from_a_new_gates_thread_in_order(vpn):
             stop.set()
             thread.join()
     assert len(numbers) > 10_000
+    assert [(one, other) for one, other in zip(numbers, numbers[1:]) if one >= other] == []
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("started_vpn", ["xdp"], indirect=True)
+@pytest.mark.parametrize("moves", [0, 60])
+def test_xdp_keeps_the_order_on_the_wire(vpn, moves):
+    """Judged before the receiver's VXLAN device, behind which Linux itself reorders frames that XDP has sent."""
+    numbers, stop, mark = [], threading.Event(), b"in order"
+    with (vpn.backbone.world.socket(socket.AF_PACKET, socket.SOCK_RAW) as wire, vpn.east.udp("ipv4") as receiver,
+          vpn.west.udp("ipv4") as out):
+        wire.setsockopt(socket.SOL_SOCKET, 33, 1 << 24)  # SO_RCVBUFFORCE
+        wire.bind((vpn.east.machine.name, ETH_P_ALL))
+        wire.setblocking(False)
+
+        def stream():
+            sent = 0
+            while not stop.is_set():
+                for sent in range(sent + 1, sent + 65):
+                    out.sendto(mark + sent.to_bytes(8, "big"), receiver.getsockname())
+                time.sleep(0.0005)
+                with suppress(BlockingIOError):
+                    while True:
+                        if (frame := wire.recv(2000))[-16:-8] == mark:
+                            numbers.append(int.from_bytes(frame[-8:], "big"))
+
+        (thread := threading.Thread(target=stream)).start()
+        try:
+            for _ in range(moves):
+                vpn.site.move("acme", "gate")
+                eventually(lambda: vpn.is_forwarded_in_kernel(vpn.east.address["ipv4"]))
+            eventually(lambda: len(numbers) > 100_000)
+        finally:
+            stop.set()
+            thread.join()
     assert [(one, other) for one, other in zip(numbers, numbers[1:]) if one >= other] == []
 
 
