@@ -517,6 +517,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B37 | [During a stall of the owner, a stream to a dead host cost other offices their first packets](bug-dead-host-takes-the-deferred-room.md) | fixed |
 | B38 | [A flood of long pings, or of UDP, at a circuit's address reset that circuit's sessions](bug-other-floods-use-up-control.md) | fixed |
 | B39 | [Packets that wait for a neighbour's answer are lost if their owner fails with its standby, or just after a move or a promotion](bug-crash-loses-waiting-packets.md) | fixed |
+| B39b | [Packets that wait for a neighbour are lost if their owner crashes](bug-waiting-packets-die-with-their-owner.md) | open |
 | B40 | [A flood of TCP at a closed port of a circuit's address reset that circuit's sessions](bug-tcp-flood-uses-up-control.md) | fixed |
 | B41 | [A packet to a new host could leave twice if the network between nodes reordered datagrams](bug-recalled-packet-leaves-twice.md) | fixed |
 | B42 | [A stranger's flood at the port of BGP or BFD reset that circuit's sessions](bug-syn-flood-at-bgp-port.md) | fixed |
@@ -632,6 +633,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
 | GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | fixed |
 | GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | fixed |
+| GK2 | [Behind a gate of 0.2.1, a silent owner cost 370 ms of packets once the hosts were upgraded](bug-earlier-gate-loses-packets-at-a-promotion.md) | fixed |
 | GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
 | GT5 | [Hosts that were heard again for a few seconds started the gate's 108 s afresh](bug-brief-return-prolongs-last-routes.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
@@ -873,6 +875,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G623 | [A controller could crash as it stopped](bug-store-frees-its-alarm-too-soon.md) | fixed |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
+| GK1 | [A customer whose table had left the kernel was forwarded far more slowly, and the status said `healthy`](bug-table-beyond-the-kernel-goes-unseen.md) | fixed |
+| GK3 | [A deleted customer leaves the scrape early if its gate and the leader both restart](bug-patch-forgets-a-deleted-customers-counts.md) | open |
+| GK4 | [Counters start from zero if gate and leader are lost when the standby has not heard the gate for a second](bug-unheard-gate-and-leader-lose-the-counts.md) | open |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
 | GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
@@ -923,6 +928,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | fixed |
 | PX2b | [A site was `healthy` while its sessions were reset every 9 s](bug-flapping-session-is-healthy.md) | fixed |
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](bug-earlier-tc-filter.md) | fixed |
+| PX8b | [An earlier tc filter that takes only some packets away from the fast path goes unseen](bug-filter-takes-some-switches-from-the-kernel.md) | open |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
