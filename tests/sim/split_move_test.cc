@@ -110,7 +110,10 @@ TEST_F(SplitMove, StartsNoSecondOwnerWhenTheStandbyRestarts) {
   EXPECT_EQ(fence.terms(), 1u);
 
   for (const Machine* member : serving) mend(member);
-  EXPECT_TRUE(becomes(customer, "/owner", next_owner->name()));
+  // Which of the two other hosts ends as the owner depends on the order in which the leader hears them again.
+  EXPECT_TRUE(becomes("nodes/" + serving[1]->name(), "/drain/state", "done"));
+  EXPECT_THAT((std::array{holder_of("owner"), holder_of("shadow")}),
+              testing::UnorderedElementsAre(next_owner, serving[2]));
   EXPECT_TRUE(settles()) << admin.complaint();
   expect_that_nobody_noticed();
 }
