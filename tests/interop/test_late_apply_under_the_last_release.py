@@ -1,4 +1,4 @@
-"""A try arrives after a later `apply --prune` has changed its customer, and the last release has taken the lead in between."""
+"""A try arrives after a later `apply --prune` has changed its customer, and the last release has led in between."""
 
 import pytest
 from earlier_builds import LAST_RELEASE, programs_of

@@ -144,7 +144,8 @@ def test_enabling_a_circuit_draws_no_spike(page, site):
     circuit = site("GET", "/v1/customers/branch-2")["config"]["circuits"][0]["name"]
 
     def received():
-        return next(each for each in site("GET", "/v1/customers/branch-2/show/circuits")["circuits"] if each["name"] == circuit)["received_bytes"]
+        circuits = site("GET", "/v1/customers/branch-2/show/circuits")["circuits"]
+        return next(each for each in circuits if each["name"] == circuit)["received_bytes"]
 
     before, began = received(), time.monotonic()
     eventually(lambda: time.monotonic() > began + 20)  # so that its count is far more than a second's worth
@@ -162,14 +163,16 @@ def test_enabling_a_circuit_draws_no_spike(page, site):
 
 def points(page):
     """Of the first series of the first plot."""
-    return page.driver.execute_script("""return [...document.querySelector('.plot')?.querySelectorAll('.series-0 polyline') ?? []]
+    return page.driver.execute_script("""
+        return [...document.querySelector('.plot')?.querySelectorAll('.series-0 polyline') ?? []]
         .reduce((count, line) => count + line.points.length, 0)""")
 
 
 def test_a_borders_page_shows_the_packets_that_its_row_counts(page):
     page.go("/site/site-0/customer/border:a")
     page.sees("Packets", "h2")
-    eventually(lambda: re.search(r"[1-9]", " ".join(page.texts(".columns .panel:nth-child(2) figcaption .series-0 b"))), 15)
+    rates = ".columns .panel:nth-child(2) figcaption .series-0 b"
+    eventually(lambda: re.search(r"[1-9]", " ".join(page.texts(rates))), 15)
 
 
 def test_a_search_finds_a_node_in_any_case(page):
@@ -202,7 +205,8 @@ def test_a_disabled_peers_row_has_the_reason_and_keeps_its_button_in_view(page, 
 def test_a_peers_history_opens_in_view(page):
     page.go("/site/site-0/customer/branch-0")
     page.sees("Established", "td")
-    page.driver.execute_script("document.body.style.paddingBottom = '3000px'; scrollTo(0, 2000); document.querySelector('td a').click()")
+    page.driver.execute_script("document.body.style.paddingBottom = '3000px'; scrollTo(0, 2000);"
+                               "document.querySelector('td a').click()")
     page.sees("Changes of", "h2")
     assert is_in_window(page, page.driver.find_element("xpath", "//h2[starts-with(., 'Changes of')]"))
 
