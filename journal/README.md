@@ -687,6 +687,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LX1 | [A reflector's restart sent packets by withdrawn routes](bug-returning-reflector-brings-routes-back.md) | fixed |
 | LX2 | [A replaced border B sent the reflectors its table a second time, at any rate](bug-renewed-offer-floods-the-reflectors.md) | fixed |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
+| MV1 | [A swap with a lagging shadow leaves the customer without a new standby](bug-swap-names-a-lagging-shadow.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |
 | OS1 | [A gate whose kernel has no route to a switch hands over too late or not at all, and a protected customer's sessions reset](bug-gate-without-a-route.md) | fixed |

@@ -164,6 +164,14 @@ TEST_F(Twin, AMoveEndsAtItsFirstHandoverThoughTheOwnerIsFasterThanTheTarget) {
               Each("done"));
 }
 
+// The lab excuses the resets of a customer that floods, so they are looked for in the log.
+TEST_F(Twin, ASwapWithALaggingShadowHoldsUpNoNewStandby) {
+  EXPECT_THAT(
+      outcomes(play_and_judge("tests/scenarios/files/swap-with-lagging-shadow.yaml", {.slowdown = 4})),
+      Each("done"));
+  EXPECT_THAT(logged("event=bgp_down"), IsEmpty());
+}
+
 TEST_F(Twin, ACrashAmongSlowHostsRestartsOnlyUnprotectedCustomers) {
   const lab::Report report = play_and_judge("tests/scenarios/files/slow-hosts-graceful.yaml");
   EXPECT_GT(report.at("route_delay_max_ms"), 2000) << "the hosts were to be short of CPU";

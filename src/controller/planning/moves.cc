@@ -637,6 +637,15 @@ bool is_flooded_by_leaves(const Cell& cell, const Customer& customer) {
          (Epoch{report->mac_sequence()} <= first && cell.now() < customer.revised_at + kFirstRouteTakes);
 }
 
+// A shadow calls itself in step however far it lags, until it hears that it is a target. A term that named it
+// too soon could not start, and would hold up every other move and a new standby.
+bool may_lag_unseen(const Customer& customer, const Move& move, const Fleet& fleet) {
+  const Process* shadow = customer.standing_shadow();
+  const proto::ReplicaReport* at_owner = customer.owner_report();
+  return shadow && *shadow == move.to && at_owner && !at_owner->shadow_has_all() &&
+         fleet.running(move.to)->reported_after <= move.since;
+}
+
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
   const Move* move = customer.move(seat);
   if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
@@ -645,6 +654,7 @@ const Process* ready_target(const Cell& cell, const Customer& customer, Seat sea
   if (seat == Seat::gate && doubted_switch(cell, customer, *cell.fleet.running(move->to))) return nullptr;
   if (seat == Seat::gate && would_lose_last_routes(cell, customer, move->to)) return nullptr;
   if (seat == Seat::gate && is_flooded_by_leaves(cell, customer)) return nullptr;
+  if (may_lag_unseen(customer, *move, cell.fleet)) return nullptr;
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 
