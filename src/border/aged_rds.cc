@@ -15,6 +15,9 @@ constexpr size_t kMostRds = 1 << 18;  // more than any site has
 // As the seconds that are left: the RD has no dead route any more.
 constexpr uint8_t kRevoked = UINT8_MAX;
 
+// As the subject of `heeds_ages`: the sender has heard the receiver say so too, and needs no answer.
+constexpr Ipv4Address kHasHeard{1};
+
 // The RD's first half stands for the membership's AS.
 void send_age(Time now, bgp::Session& session, AgedRds::Rd rd, uint8_t left_s) {
   const Target target{raw(notice(Notice::aged_rd, {static_cast<uint32_t>(raw(rd))})) | uint64_t{left_s}
@@ -35,12 +38,14 @@ bool is_settled(const Rib& rib, Ipv4Address peer, AgedRds::Rd rd) {
 
 void AgedRds::offer(Time now, bgp::Session& session) {
   if (session.established() != nullptr && !std::exchange(has_offered_, true))
-    send_membership(now, session, notice(Notice::heeds_ages, {}), true);
+    send_membership(now, session, notice(Notice::heeds_ages, is_heeded_ ? kHasHeard : Ipv4Address{}), true);
 }
 
 bool AgedRds::take(Time now, const bgp::Membership& membership) {
   if (membership.length != Membership::kWholeLength) return false;
-  if (membership.target == notice(Notice::heeds_ages, {})) {
+  if (membership.target == notice(Notice::heeds_ages, subject_of(membership))) {
+    // It may have run an earlier release when we said so.
+    if (subject_of(membership) != kHasHeard) has_offered_ = false;
     has_asked_ |= !std::exchange(is_heeded_, true);
     return true;
   }
