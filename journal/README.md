@@ -573,6 +573,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | DL1 | [A live route could go missing as borders of two sites returned from one fault](bug-crossed-losses-of-borders.md) | fixed |
 | DL2 | [A PE's fresh routes are filtered 112 s after its restart, if the borders have restarted since](bug-restarted-pes-fresh-routes-are-filtered.md) | fixed |
 | DL3 | [Another site lost an office's routes, if that office was away for 25 s and a border A was lost too](bug-absent-office-and-lost-border-a.md) | fixed |
+| DL3b | [After a live upgrade of two joined sites, one's border B still gave a lost customer only 25 s](bug-upgraded-site-is-not-known-to-heed-ages.md) | fixed |
 | DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | fixed |
 | EX1 | [With no leader, restarted sandboxes send the reflectors more than `recovery_updates_per_s`](bug-leaderless-hosts-exceed-the-budget.md) | open |
 | EX2 | [Behind borders, a recovery's withdrawals reached the reflectors at any rate](bug-borders-withdrawals-exceed-the-budget.md) | fixed |
@@ -628,6 +629,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G605 | [Packets were lost for 0.3 ms when a gate that had stalled in a move woke](bug-returning-gate-drops-frames.md) | fixed |
 | G606 | [Behind EVPN, a replaced router's second address can keep the old MAC](bug-evpn-second-address-keeps-the-old-mac.md) | fixed |
 | G614 | [When a gate's path to a switch narrows, an open BGP session stalls at its next large update and is reset](bug-path-narrows-under-a-session.md) | fixed |
+| G614b | [When the path from a router narrows under a session, its next large update resets the session](bug-routers-segments-stall-on-a-narrowed-path.md) | open |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
@@ -686,6 +688,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LK5 | [Parting two sites withdrew their live routes for a moment, though a shared reflector had them](bug-parting-sites-withdraws-routes.md) | fixed |
 | LX1 | [A reflector's restart sent packets by withdrawn routes](bug-returning-reflector-brings-routes-back.md) | fixed |
 | LX2 | [A replaced border B sent the reflectors its table a second time, at any rate](bug-renewed-offer-floods-the-reflectors.md) | fixed |
+| LX2b | [If border B is lost again while it renews its offer, the reflectors drop its routes at once](bug-border-lost-while-it-renews.md) | open |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | MV1 | [A swap with a lagging shadow leaves the customer without a new standby](bug-swap-names-a-lagging-shadow.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
@@ -713,7 +716,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | PX1 | [One gateway of two that answers ARP but forwards nothing, or no BGP, parts a VPN](bug-half-dead-gateway-parts-a-vpn.md) | fixed |
 | PX1b | [Flows stay on a core gateway that drops only MPLS in UDP](bug-gateway-that-drops-only-tunnels.md) | open |
+| PX1c | [Behind gateways that track connections, a little loss stalls sessions for 2 s](bug-detours-cross-stateful-gateways.md) | open |
+| PX1d | [If one gateway filters ICMP and the other drops BGP, every session to the borders is lost](bug-sessions-shun-a-gateway-that-filters-icmp.md) | open |
 | PX2 | [A gateway with a smaller MTU stalls routes, and sessions to the borders reset every 9 s](bug-narrow-gateway-stalls-routes.md) | fixed |
+| PX2c | [Customers' large packets vanish at a gateway whose MTU is under `core.mtu`](bug-large-packets-vanish-at-a-narrow-gateway.md) | open |
 | PX3 | [An export policy undid graceful shutdown, and a floating route's low preference](bug-export-policy-undoes-graceful-shutdown.md) | fixed |
 | PX4 | [A working static route is withdrawn when its router's BFD changes its source address](bug-bfd-is-matched-by-source.md) | fixed |
 | PX5 | [Under Linux's custom multipath hash, flows stayed on a dead next hop](bug-custom-multipath-hash.md) | fixed |
@@ -807,6 +813,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD5 | [A lost hub's dead routes stayed for up to a minute](bug-hubs-dead-routes-go-slowly.md) | fixed |
 | XD6 | [A route went back if a border lagged by over 10 s](bug-route-goes-back-after-a-long-lag.md) | fixed |
 | XD6b | [A route can go back once if one border lags and the other fails](bug-route-goes-back-when-the-faster-border-is-lost.md) | open |
+| XD6c | [If one reflector alone moves a route to a PE that then dies, packets go there for up to 110 s](bug-withdrawn-copy-outlives-its-pe.md) | open |
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |
@@ -927,6 +934,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF2 | [Just after a recovery's restore, running customers were listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | fixed |
 | PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
 | PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | fixed |
+| PX1e | [The status does not name a core gateway that sessions and flows have gone around](bug-status-names-no-half-dead-gateway.md) | open |
 | PX2b | [A site was `healthy` while its sessions were reset every 9 s](bug-flapping-session-is-healthy.md) | fixed |
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](bug-earlier-tc-filter.md) | fixed |
 | PX8b | [An earlier tc filter that takes only some packets away from the fast path goes unseen](bug-filter-takes-some-switches-from-the-kernel.md) | open |

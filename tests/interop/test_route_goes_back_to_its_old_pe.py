@@ -68,3 +68,20 @@ def test_but_the_other_copy_soon_takes_over_if_the_border_has_lost_its_reflector
         lost.send(bgp.message(bgp.NOTIFICATION, b"\6\x09\6\2"))
         time.sleep(12)
         assert pes(net) == {OLD_PE}
+
+
+@pytest.mark.long
+@pytest.mark.known_bug("XD6c", "packets stayed with the dead PE")
+def test_a_withdrawn_route_to_a_dead_pe_soon_yields_to_the_other_borders(world):
+    dead_pe = "100.64.0.77"
+    with closing(Network(world)) as net:
+        net.add("acme")
+        net.reflect("office", route(OLD_PE))
+        net.start()
+        time.sleep(2)
+        reflector = net.sessions[1]
+        reflector.send(route(dead_pe))
+        eventually(lambda: OLD_PE not in pes(net))
+        reflector.send(bgp.update(bgp.attribute(bgp.MP_UNREACH, VPNV4 + tagged(PREFIX, 9))))
+        time.sleep(13)
+        assert pes(net) == {OLD_PE}, "packets stayed with the dead PE"
