@@ -1025,6 +1025,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C11 | [A patch stopped at a host that was alone on one of two machines](bug-patch-rehearses-a-plain-drain.md) | fixed |
 | C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
 | C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
+| DL3c | [In a joined site, a lost customer stops the patch back to 0.2.1 for two minutes](bug-lost-customer-holds-up-the-way-back.md) | open |
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
 | G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
