@@ -100,7 +100,7 @@ Result<> Object::load(const char* program) {
 MutableBytes Object::map_array(const char* name, size_t spare_bytes) {
   const bpf_map* array = find_array(object_, name);
   const size_t bytes = size_t{bpf_map__value_size(array)} * bpf_map__max_entries(array);
-  const auto page = static_cast<size_t>(getpagesize());
+  const auto page = static_cast<size_t>(sysconf(_SC_PAGESIZE));
   const size_t all = spare_bytes == 0 ? bytes : (bytes + page - 1) / page * page + spare_bytes;
   constexpr int kAccess = PROT_READ | PROT_WRITE;
   void* memory = mmap(nullptr, all, kAccess, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

@@ -226,8 +226,8 @@ def test_a_drain_that_cost_sessions_is_not_called_safe(perch_for, controller):
 
 
 def test_a_rollback_whose_outcome_is_unknown_is_not_called_safe_to_repeat(perch_for, controller):
-    history = 200, {"revision": 3, "revisions": [{"revision": 3, "action": "apply"}]}
-    said = perch_for(controller(history, UNKNOWN))("rollback", exits=1).stderr
+    history = 200, {"revision": 3, "revisions": [{"revision": 3, "action": "apply", "author": "admin"}]}
+    said = perch_for(controller(history, (200, {"name": "admin"}), UNKNOWN))("rollback", exits=1).stderr
     assert "outcome unknown" in said and "read `perch history`" in said and "safe to repeat" not in said
 
 
