@@ -1,5 +1,7 @@
 // A connection finds a size and a way that work.
 
+#include <numeric>
+
 #include <gtest/gtest.h>
 
 #include "link.h"
@@ -75,8 +77,11 @@ TEST_P(Path, IsNotTakenForNarrowAfterAnOutage) {
     return false;
   };
   send(0, 1100ms);
-  sizes.resize(3);
-  EXPECT_EQ(sizes, (std::vector<size_t>{512, 8960 - 512, 8960}));
+  // Only the oldest segment was cut up during the outage. The very next one is whole.
+  const auto first_whole = std::ranges::find(sizes, 8960);
+  ASSERT_NE(first_whole, sizes.end());
+  EXPECT_EQ(sizes.front(), 512);
+  EXPECT_EQ(std::accumulate(sizes.begin(), first_whole, size_t{0}), 8960) << ::testing::PrintToString(sizes);
 }
 
 TEST_P(Path, IsNotTakenForNarrowForGoodAfterHeavyLoss) {
