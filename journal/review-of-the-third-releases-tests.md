@@ -51,3 +51,20 @@ The method was that of [the earlier review](review-of-changed-tests.md), but by 
 | `table_test.cc`, `table_stream_test.cc`, `empty_flood_list_test.cc`, `test_drained_reflector_picks_the_standby.py`, `AreRefreshedWithoutAGap` | The same faults, with the same or more assertions. |
 | Three mutation patches | Each makes the same fault in the new code. |
 | The other files | They lost a mark, gained cases, or follow a new name or signature. No scenario's load, limit or seed changed. |
+
+## Three tests that failed once the changes were put together
+
+Each was changed, and then checked by reading, by somebody else.
+
+| test | what was wrong | verdict |
+| --- | --- | --- |
+| `SplitMove.StartsNoSecondOwnerWhenTheStandbyRestarts` | It named the host that a drain ends on, which depends on the order of two reports 3 ms apart. | As strict. It now also asks that the drain ends. |
+| `Path.IsNotTakenForNarrowAfterAnOutage` | It expected the oldest segment in two pieces. The fall of the MSS leaves the window of one old segment, so there are 18, sent at once. | As strict but for their number. RFC 5681 would allow one. |
+| `test_a_rollback_whose_outcome_is_unknown_is_not_called_safe_to_repeat` | Its mock did not answer `/v1/whoami`. | Its assertions are unchanged. |
+
+Shrinking the window at a fall mended the second, but failed `Path.IsNotTakenForNarrowForGoodAfterHeavyLoss`, and was undone. That test passes only by its seed: after a lost probe the next comes 255 segments later,
+which is over its megabyte at any size above 3,900 bytes. Counting that interval in bytes would mend both.
+
+## Seen once, and not traced
+
+On crowded cores, a short audit with no fault found the first packet of one IPv6 flow behind its second. That packet waits for neighbour discovery, at its sender and at the sandbox. Whether 0.2.1 does the same is not known.
