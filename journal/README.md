@@ -672,8 +672,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | fixed |
 | KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
+| KN119b | [Packets are still lost 10 s after one reflector is cut off](bug-packets-lost-after-a-reflector-is-cut-off.md) | open |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
-| KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
+| KN123 | [While machines failed, customers' routers got updates that no change explained](bug-machines-fail-sends-unexplained-updates.md) | fixed |
 | KN140 | [By default, a site with gateways drops customers' own MPLS in UDP](bug-customers-own-tunnels-are-dropped.md) | open |
 | LD1 | [Live routes are withdrawn from the backbone while seven eighths of the recovery budget lie unused, if other customers have a router switched off](bug-budget-goes-to-idle-hosts.md) | fixed |
 | LD2, LD3 | [Beside a large backbone, a border's copy or a reflector's restart stalled and crashed hosts](bug-border-works-in-one-step.md) | fixed |

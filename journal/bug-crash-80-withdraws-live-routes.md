@@ -24,6 +24,9 @@ The small runs overstate what sessions cost, as they have all 2,400. With border
 
 **The fix is capacity:** cheaper route changes at the hosts. A later End-of-RIB would break the 120 s ([rule 4](../docs/restarts.md)).
 
+**Played again** on 32 cores that ran nothing else, with direct peering and the seed that had failed, once each. 0.2.1 and adb467ed both passed: they withdrew no route, lost no packet, and recovered after 57.5 and 58.5 s.
+The busiest second had 400,475 and 400,905 updates. That bears out the first row, and says nothing of a busy machine, so it stays open.
+
 **Until it is fixed.** Spread full tables over hosts and racks, and leave hosts CPU to spare.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k crash-80-no-copy`. It needs the whole machine, and has not been played. By the first row it should pass on a quiet one, and its mark would then have to go.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k crash-80-no-copy`. It needs the whole machine. Its scenario passes on a quiet one, so the test no longer shows the bug there.

@@ -10,6 +10,9 @@ Bug KN125. Open. Effect: overload.
 A shorter run's queues were traced. The heavy customers were diverted in the first 0.1 s, and nobody else ever was. What they had queued delayed the others by up to 116 ms, for 0.2 s.
 The wait then stayed under 15 ms until the patch began, and reached 176 ms in its waves, with only light customers in that queue. So the moves and their tables take more time than the gates have to spare.
 
+**Played again** on 32 cores that ran nothing else, with borders and the same seed, once each. Both failed, by the delay alone: 78 ms at the 99th percentile with 0.2.1, and 111 ms with adb467ed.
+One run each cannot tell whether that is a regression. The light customers' loss was 0.000%.
+
 **Until it is fixed.** Give I/O nodes cores of their own, and limit heavy customers' rates.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine. The case with direct peering has not been played: its symptom is from the earlier run.

@@ -9,6 +9,9 @@ Bug KN124. Open. Effect: overload.
 **Cause.** Four gates cannot carry the load of six. A drain [now waits for capacity](bug-planned-move-overloads-its-target.md), but the file also kills a rack, and a failover cannot wait.
 Ten cores cannot judge it: the lab and 19 nodes shared them, a node waited for a core for two thirds of the time, and 14 and 16% were lost in two runs. No session was reset.
 
+**Played again** on 32 cores that ran nothing else, with the same seed, once, with adb467ed. It failed: 2.3% of the packets were lost, and 0.38% of the light customers'. No session was reset.
+`worst_loss_window_ms` was 1,793, against 50, and `excess_stall_ms` was 5,841, against 500. `steps.1.packets_lost` was 1.8 million, against none. 0.2.1 was not played, for lack of time.
+
 **Until it is fixed.** Have enough I/O nodes for the peak with a rack down. Set `capacity_pps`, and heed what `perch drain --dry-run` says is short.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k busy-gates-patched`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k busy-gates-patched`. It needs the whole machine.

@@ -8,6 +8,10 @@ Bug KN119. Open. Effect: overload.
 
 **Cause.** The gates were overloaded through the drain.
 
+**Played again** on 32 cores that ran nothing else, with the same seed, once each. Both failed: the delay at the 99th percentile was 172 ms with 0.2.1, and 410 ms with adb467ed. One run each cannot tell whether that is a regression.
+The lab offered its whole load, no packet left by a withdrawn route, and none was lost from 25 s on. The later run also [lost packets during the partition](bug-packets-lost-after-a-reflector-is-cut-off.md).
+During 0.2.1's run and the one before, the virtual cores waited 16 s in all for real ones; during adb467ed's, 3 s.
+
 **Until it is fixed.** Do not drain while a reflector restarts.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k reflector-reboot`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k reflector-reboot`. It needs the whole machine.

@@ -21,5 +21,6 @@ At half the budget that copy made the recovery too long. So B asks A for its hal
 | with A's half too | 41,195 | 77 s |
 
 **Test.** `tests/border/budget_test.cc`: `HoldsWhileAReplacementRenewsItsOffer`, and the three after it; `tests/border/pacing_test.cc`: `PacingOfBoth`.
+The run that found it has not been repeated on real programs.
 
 **Cost.** The third copy is still sent. Until it has reached a table's end, a new or changed route of that table reaches the reflectors only by A.

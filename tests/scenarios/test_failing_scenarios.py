@@ -1,4 +1,4 @@
-"""The files of scenarios/ whose latest run failed, unchanged, with that run's backbone and, if it was recorded, seed.
+"""The files of scenarios/ of which a run failed, unchanged, with that run's backbone and, if it was recorded, seed.
 
 Each needs the whole machine: /usr/bin/python3 -m pytest tests/scenarios/test_failing_scenarios.py -k NAME
 """
@@ -23,15 +23,16 @@ def run(name, backbone, seed, *marks):
 
 
 RUNS = [
-    run("reflector-reboot", "borders", 53910, known_bug("KN119", f"expect: delay_p99_us|{SHORT_LOAD}")),
+    run("reflector-reboot", "borders", 53910, known_bug("KN119", "expect: delay_p99_us"),
+        known_bug("KN119b", r"partitions: lost \d+ packets")),
     run("crash-80-no-copy", "direct", 29505, known_bug("KN120", "expect: backbone_withdrawals")),
     run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)"),
         known_bug("KN60", LOSS)),
     run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
-    run("machines-fail-on-one-machine", "borders", 99703, known_bug("KN123", "expect: customer_updates")),
+    run("machines-fail-on-one-machine", "borders", 99703),
     run("busy-gates-patched", "borders", 83413,
-        known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms)")),
-    run("overloaded-gates", "borders", 98211, known_bug("KN125", "expect: groups.light.(loss_percent|delay_p99_us)")),
+        known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms|excess_stall_ms)")),
+    run("overloaded-gates", "borders", 98211, known_bug("KN125", "expect: groups.light.delay_p99_us")),
     run("overloaded-gates", "direct", 99318, known_bug("KN125", "expect: groups.light.delay_p99_us")),
     run("gate-silent", "borders", 57229, known_bug("KN126", "expect: worst_gap_ms")),
     run("slow-leader", "borders", 82630, known_bug("KN127", f"{LOSS}|expect: (patch_all_s|packets_lost|moves) ")),
