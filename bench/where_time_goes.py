@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Plays a scenario that drains, and prints where the time of its start and of its first drain went.
+"""Plays a scenario, and prints where the time of its start and of its drain went.
 
 usage: bench/where_time_goes.py FOLDER PERCH-LAB SCENARIO [OPTION...]
 
-FOLDER gets the logs and the report. Each node's threads are read from /proc ten times a second. In the start, a host has
-finished when it holds 98% of the memory that it has at convergence. In the drain, it has finished with the last seat
-that it takes. The exit status is the lab's.
+FOLDER gets the logs and the report. Each node's threads are read from /proc ten times a second. In the start, a host
+has finished when it holds 98% of the memory that it has at convergence. In the drain, it has finished with the last
+seat that it takes. The exit status is the lab's.
 """
 
 import json
@@ -23,6 +23,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 INTERVAL_S = 0.1
+FIGURES = ("converge_s", "drain_s", "delay_p50_us", "delay_p99_us", "route_delay_p99_ms", "route_delay_max_ms",
+           "worst_stall_ms", "cpu_s")
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
@@ -110,8 +112,9 @@ def quantile(values: Iterable[float], share: float) -> float:
 
 def print_phase(title: str, start: float, finished: dict[str, float], groups: dict[str, list[list[Sample]]]) -> None:
     half, most, last = (quantile(finished.values(), share) - start for share in (0.5, 0.9, 1))
-    print(f"\n{title}: half of {len(finished)} hosts after {half:.2f} s, 90% after {most:.2f}, the last after {last:.2f}")
-    print("last:", ", ".join(f"{name} {at - start:.2f}" for name, at in sorted(finished.items(), key=lambda each: -each[1])[:5]))
+    print(f"\n{title}: half of {len(finished)} hosts after {half:.2f} s, 90% after {most:.2f}, all after {last:.2f}")
+    latest = sorted(finished, key=finished.__getitem__, reverse=True)[:5]
+    print("last:", ", ".join(f"{name} {finished[name] - start:.2f}" for name in latest))
     print("| up to the 90%, in % of a core each | computing | in the kernel | on disk | waiting for a core | asleep |")
     for group, members in groups.items():
         columns = zip(*(shares(member, start, start + most) for member in members))
@@ -159,10 +162,10 @@ def main() -> int:
     filled = {name: next(sample.at for sample in each if sample.pages >= 0.98 * nearest(each, converged).pages)
               for name, each in samples.items() if "host" in name}
     print_phase("The start", up, filled, group_nodes(samples, borders_hosts))
-    print_drain(events, samples, borders_hosts)
+    if any(event.kind == "drained" for event in events):
+        print_drain(events, samples, borders_hosts)
     report = json.loads((folder / "report.json").read_text())
-    print(*(f"{key} {report[key]}" for key in ("converge_s", "drain_s", "delay_p50_us", "delay_p99_us", "route_delay_p99_ms",
-                                               "route_delay_max_ms", "worst_stall_ms", "cpu_s")), sep="; ")
+    print(*(f"{key} {report[key]}" for key in FIGURES), sep="; ")
     return status
 
 

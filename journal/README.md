@@ -223,6 +223,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
 | [the-fleet](the-fleet.md) | Twelve sites with 30,000 customers were patched at peak on 1,000 machines, in 160 s. The run failed: it lost 0.08% of its packets, reset 4 of 900,000 sessions, and crashed a host. On one machine the fleet no longer starts. |
 | [trials-of-release-0-2](trials-of-release-0-2.md) | What an operator does with 0.2.0, tried with real routers: installing, upgrading, patching, billing and clearing a session. Two runs failed on a starved machine, and a patch under real systemd did not finish. |
+| [where-the-time-goes](where-the-time-goes.md) | One table for the main job at full size, beside the least time that the hardware could need. It says what to make faster next. |
 
 ## Bugs
 
@@ -1225,6 +1226,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
 | C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
+| C11b | [The audit missed bytes that were sent while it was stopping its captures](bug-audit-reads-past-a-captures-end.md) | fixed |
 | C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
 | G352 | [Behind borders, the lab took a slow sandbox for a second owner](bug-lab-convicts-a-slow-sandbox-behind-borders.md) | fixed |

@@ -39,3 +39,16 @@ The failed handovers were traced, and [moves now converge](moves-converge.md). W
 | route delay at 99%; at worst, ms | 524; 2,994 | 164; 1,375 |
 
 In both the first loss was of `branch-224`, with no fault or move to account for it, as in [KN60](bug-one-customer-loses-packets-with-no-fault.md). It was not traced.
+
+With two more seeds at ee1b0841, alternately with af2ea8cd. No run lost a packet or reset a session, and the lab called the machine too busy in all.
+
+| | af2ea8cd, 73411 | ee1b0841, 73411 | af2ea8cd, 73412 | ee1b0841, 73412 |
+| --- | --- | --- | --- | --- |
+| verdict | failed | failed | failed | passed |
+| converged after, s | 117 | 106 | 114 | 108 |
+| the drain, s; failed moves | 52; 2 | 19; 0 | 10; 0 | 25; 0 |
+| route delay at 99%; at worst, ms | 393; 3,780 | 94; 1,390 | 172; 2,300 | 98; 790 |
+| hosts' CPU, s | 973 | 670 | 650 | 668 |
+
+Seed 82001 at ee1b0841 lost 651,900 packets, all of the heaviest customer, and most before the drain. Its gate, which forwards in user space here, logged `overloaded` twice, for 2.3 and 1.2 s.
+It was 69% busy on average, yet dropped every packet of that customer for up to 394 ms at a time. [The table of that run](where-the-time-goes.md) has the rest.

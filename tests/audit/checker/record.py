@@ -37,7 +37,12 @@ class Record:
         found = collections.defaultdict(list)
         for edge in self.layout.edges:
             hidden = (segment for vni, segment in self.dropped[edge] if vni < plan.FIRST_VNI)
-            for segment in heapq.merge(hidden, *(self.captures[edge, name]() for name in plan.REFLECTORS), key=lambda each: each.at):
+            captures = [list(self.captures[edge, name]()) for name in plan.REFLECTORS]
+            # They are stopped in turn, and a segment's ACK may cross the other gateway.
+            end = max(self.end, min((each[-1].at for each in captures if each), default=0))
+            for segment in heapq.merge(hidden, *captures, key=lambda each: each.at):
+                if segment.at > end:
+                    break
                 found[edge, frozenset([segment.source[0], segment.destination[0]])].append(segment)
         return found
 
