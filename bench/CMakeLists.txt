@@ -4,6 +4,9 @@ target_link_libraries(sandbox_bench PRIVATE sandbox_net)
 add_executable(speaker_bench speaker_bench.cc)
 target_link_libraries(speaker_bench PRIVATE bgp_sim runtime)
 
+add_executable(border_bench border_bench.cc)
+target_link_libraries(border_bench PRIVATE sandbox runtime ${JEMALLOC})
+
 find_package(benchmark REQUIRED)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
 

@@ -12,7 +12,7 @@ constexpr Cost kPolledPeerCost = 1000;
 // The part of its memory up to which a border also keeps the routes that no client imports.
 constexpr uint64_t kUnimportedDivisor = 4;
 
-void keep_in(std::set<Ipv4Address>& set, Ipv4Address address, bool was_in, bool belongs) {
+void keep_in(Addresses& set, Ipv4Address address, bool was_in, bool belongs) {
   if (belongs && !was_in) set.insert(address);
   if (was_in && !belongs) set.erase(address);
 }
@@ -160,10 +160,9 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
   bgp::CircuitSink sink(site().core.vni, out);
   sibling_.poll(now, sink);
   const Cost until = rib_.spent() + kPollCost;
-  for (Cost cost = 0;
-       !timers_.empty() && timers_.begin()->first <= now && rib_.spent() + cost + sink.cost() < until;
+  for (Cost cost = 0; next_timer() <= now && rib_.spent() + cost + sink.cost() < until;
        cost += kPolledPeerCost) {
-    const Ipv4Address address = timers_.begin()->second;
+    const Ipv4Address address = due_.empty() ? timers_.begin()->second : *due_.begin();
     PeerContext context = context_at(now);
     Peer& peer = peers_.at(address).peer;
     const bool was_passed_on = peer.stale_outside_since() != kNever;
@@ -179,7 +178,12 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
   return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
-                   refresh_reflectors_at_, timers_.empty() ? kNever : timers_.begin()->first});
+                   refresh_reflectors_at_, next_timer()});
+}
+
+Time Border::next_timer() const {
+  if (!due_.empty()) return Time{};
+  return timers_.empty() ? kNever : timers_.begin()->first;
 }
 
 void Border::resume(Time now, Duration outage) {
@@ -363,16 +367,7 @@ void Border::conclude(Time now) {
   // The leader asks which public prefixes other sites claim (controller/api/public_claims.h), and does so
   // even for the change that brings the site's first `internet_targets`.
   rib_.watch(running_ && site().borders ? std::optional(config::kClaimTarget) : std::nullopt);
-  RibNews news = rib_.take_news();
-  if (!news.imports.empty()) {
-    for (const Ipv4Address address : outside_) {
-      for (const auto& [target, is_imported] : news.imports)
-        peers_.at(address).peer.send_membership(now, target, is_imported);
-      news.peers.insert(address);
-    }
-  }
-  for (const Ipv4Address address : news.peers) update_status(address);
-  pass_on_deaths(now, news.dead);
+  if (rib_.has_news()) pass_on_news(now);
   consult_sibling(now);
   if (sibling_.take_joined_change() || has_outside_changed_) review_joined_sites(now);
   if (now >= refresh_reflectors_at_) refresh_reflectors(now);
@@ -387,14 +382,31 @@ void Border::conclude(Time now) {
   end_pause_if_due(now);
 }
 
+void Border::pass_on_news(Time now) {
+  RibNews news = rib_.take_news();
+  if (!news.imports.empty()) {
+    for (const Ipv4Address address : outside_) {
+      for (const auto& [target, is_imported] : news.imports)
+        peers_.at(address).peer.send_membership(now, target, is_imported);
+      news.peers.insert(address);
+    }
+  }
+  for (const Ipv4Address address : news.peers) update_status(address);
+  pass_on_deaths(now, news.dead);
+}
+
 void Border::update_status(Ipv4Address address) {
   Entry& entry = peers_.at(address);
   const Peer& peer = entry.peer;
   const bgp::Session& session = peer.session();
+  // Most segments make an ACK due, after which the peer's timer is where it was.
+  const Time deadline = peer.next_deadline(rib_);
+  const bool is_due = deadline == Time{};
   set_status(address, entry,
-             {.deadline = peer.next_deadline(rib_),
+             {.deadline = is_due ? entry.status.deadline : deadline,
               .stale_since = peer.is_client() ? peer.stale_outside_since() : kNever,
               .buffered_bytes = static_cast<uint32_t>(peer.allocated_bytes()),
+              .is_due = is_due,
               .is_up = !peer.is_client() && session.established() != nullptr,
               .is_in_step = !peer.is_client() && peer.is_in_step(),
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
@@ -420,6 +432,7 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
     if (before.stale_since != kNever) stale_since_.erase(stale_since_.find(before.stale_since));
     if (status.stale_since != kNever) stale_since_.insert(status.stale_since);
   }
+  keep_in(due_, address, before.is_due, status.is_due);
   keep_in(readers_, address, before.can_read, status.can_read);
   keep_in(backlogged_, address, before.is_backlogged, status.is_backlogged);
   keep_in(writers_, address, before.can_write, status.can_write);

@@ -7,6 +7,8 @@
 // names no client: any address of the core subnet that knows the site's password may connect. Only a change
 // of config, a failover and the steps of a restart visit all the peers.
 
+#include <absl/container/btree_set.h>
+
 #include "base/token_bucket.h"
 #include "bgp/speaker.h"
 #include "border/peer.h"
@@ -17,10 +19,11 @@ namespace perch::border {
 class Border {
   // What is asked about a peer too often to go and look.
   struct PeerStatus {
-    Time deadline = kNever;
+    Time deadline = kNever;     // while it `is_due`, the one that it had before
     Time stale_since = kNever;  // of a client
     uint32_t buffered_bytes = 0;
-    bool is_up = false;  // these three, only of a peer outside
+    bool is_due = false;  // at once
+    bool is_up = false;   // these three, only of a peer outside
     bool is_in_step = false;
     bool is_stale = false;
     bool can_read = false;
@@ -90,7 +93,7 @@ class Border {
   struct Bulk {
     Rib rib;
     PagedMap<Ipv4Address, Entry> peers;
-    std::set<Ipv4Address> outside;
+    Addresses outside;
 
     // Each returns true if that was the last slice.
     bool take_slice(Cost allowance, Bulk& slice);
@@ -155,6 +158,7 @@ class Border {
   bool finish_loading(bool is_sound);
   [[nodiscard]] bool has_sound_peers() const;
   void free_scrap();
+  [[nodiscard]] Time next_timer() const;
   PeerContext context_at(Time now);
   [[nodiscard]] const config::Site& site() const { return config_->outline().site; }
   [[nodiscard]] const config::BorderPeer* config_of(Ipv4Address address) const;
@@ -173,6 +177,7 @@ class Border {
 
   // Each input ends with this, which passes on what it has changed.
   void conclude(Time now);
+  void pass_on_news(Time now);
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
 
@@ -193,7 +198,7 @@ class Border {
   void tell_clients_of_stale_routes(Time now);
 
   // border_work.cc
-  void take_turns(const std::set<Ipv4Address>& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
+  void take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
   void read_backlogged_client(PeerContext& context);
   void write(PeerContext& context, Peer& peer, Cost allowance);
   void tell_ages(Time now, const Peer& client);
@@ -210,7 +215,7 @@ class Border {
   config::BorderId id_;
   Rib rib_;
   PagedMap<Ipv4Address, Entry> peers_;
-  std::set<Ipv4Address> outside_;  // those that are not clients
+  Addresses outside_;  // those that are not clients
   bgp::Refusals refusals_;
   Sibling sibling_;
   Restart restart_;
@@ -237,13 +242,14 @@ class Border {
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;
   std::vector<Ipv4Address> site_clusters_;
-  std::set<std::pair<Time, Ipv4Address>> timers_;
+  absl::btree_set<std::pair<Time, Ipv4Address>> timers_;
+  Addresses due_;
   std::multiset<Time> stale_since_;
-  std::set<Ipv4Address> readers_;
-  std::set<Ipv4Address> backlogged_;
-  std::set<Ipv4Address> writers_;
-  std::set<Ipv4Address> incomplete_;  // peers that are up, and some of whose wanted routes were not kept
-  std::set<Ipv4Address> held_;
+  Addresses readers_;
+  Addresses backlogged_;
+  Addresses writers_;
+  Addresses incomplete_;  // peers that are up, and some of whose wanted routes were not kept
+  Addresses held_;
   uint32_t awaited_clients_ = 0;
   uint64_t buffered_bytes_ = 0;
   uint32_t established_ = 0;
@@ -255,7 +261,7 @@ class Border {
 
   // All that set_status() keeps.
   auto sums_of_statuses() {
-    return std::tie(timers_, stale_since_, readers_, backlogged_, writers_, incomplete_, held_,
+    return std::tie(timers_, due_, stale_since_, readers_, backlogged_, writers_, incomplete_, held_,
                     awaited_clients_, buffered_bytes_, established_);
   }
 };

@@ -134,7 +134,7 @@ void Border::note_departure(Time now, Ipv4Address client) {
 // Peers outside are sent only the clients' routes, so they wait for nothing else.
 void Border::release_held_peers() {
   if (held_.empty() || awaited_clients_ != 0) return;
-  for (const Ipv4Address address : std::set(relays_stale_routes_ ? outside_ : held_)) {
+  for (const Ipv4Address address : Addresses(relays_stale_routes_ ? outside_ : held_)) {
     if (!held_.contains(address)) continue;
     peers_.at(address).peer.release(rib_);
     update_status(address);

@@ -33,9 +33,9 @@ void Border::work(Time now, bgp::SegmentSink& out) {
 }
 
 // The peers outside carry the routes of all the clients, so they get half of each phase among them.
-void Border::take_turns(const std::set<Ipv4Address>& ready, Turns& turns,
-                        absl::FunctionRef<void(Peer&, Cost)> act) {
-  const auto serve = [&](const std::set<Ipv4Address>& among, Ipv4Address& last) {
+void Border::take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act) {
+  if (ready.empty()) return;
+  const auto serve = [&](const Addresses& among, Ipv4Address& last) {
     const Cost until = rib_.spent() + bgp::kPhaseCost / 2;
     for (size_t left = among.size(); left > 0 && !among.empty() && rib_.spent() < until; --left) {
       const Ipv4Address address = next_in_turn(among, last);

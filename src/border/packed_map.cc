@@ -12,9 +12,8 @@ namespace {
 
 // A search hops through half the runs of a page and reads half the entries of a run.
 constexpr size_t kMaxRunBytes = 160;
-constexpr size_t kMaxPageBytes = 2 << 10;
+constexpr size_t kMaxPageBytes = 1 << 10;
 constexpr size_t kMinPageBytes = 256;  // a snapshot copies a smaller one instead of sharing it
-constexpr size_t kMaxEntryBytes = 6 + 2 * UINT8_MAX + PackedMap::kMaxValueBytes;
 constexpr size_t kRunHeaderBytes = 2;
 constexpr size_t kPageOverheadBytes = 80;
 
@@ -23,16 +22,26 @@ constexpr size_t kShortSuffix = 5;  // 1 to 5
 constexpr size_t kShortValue = 7;   // 0 to 6
 constexpr uint8_t kLongForm = 255;
 
-struct Lengths {
-  uint8_t shared, suffix, value;
+constexpr uint64_t first_bytes(size_t count) { return count < 8 ? ~(UINT64_MAX >> 8 * count) : UINT64_MAX; }
+
+struct ShortForm {
+  uint64_t shared_mask;  // these two, within the key's head
+  uint64_t suffix_mask;
+  uint8_t shared, suffix, value, entry_bytes;
 };
 
 constexpr auto kShortForms = [] {
-  std::array<Lengths, 256> forms{};
+  std::array<ShortForm, 256> forms{};
   for (size_t code = 0; code < forms.size(); ++code) {
-    forms[code] = {static_cast<uint8_t>(code / kShortValue / kShortSuffix),
-                   static_cast<uint8_t>(code / kShortValue % kShortSuffix + 1),
-                   static_cast<uint8_t>(code % kShortValue)};
+    const auto shared = static_cast<uint8_t>(code / kShortValue / kShortSuffix);
+    const auto suffix = static_cast<uint8_t>(code / kShortValue % kShortSuffix + 1);
+    const auto value = static_cast<uint8_t>(code % kShortValue);
+    forms[code] = {first_bytes(shared),
+                   first_bytes(shared + suffix) & ~first_bytes(shared),
+                   shared,
+                   suffix,
+                   value,
+                   static_cast<uint8_t>(1 + suffix + value)};
   }
   return forms;
 }();
@@ -52,37 +61,50 @@ struct Entry {
     if (value > PackedMap::kMaxValueBytes) in.fail();
     return {shared, in.take(suffix), in.take(value)};
   }
-  const Lengths lengths = kShortForms[code];
+  const ShortForm& lengths = kShortForms[code];
   return {lengths.shared, in.take(lengths.suffix), in.take(lengths.value)};
 }
 
-// Entries as they are to be written into a run.
-class Encoding : public FieldWriter<Encoding> {
+// The three lengths, as they are written.
+class Lengths {
  public:
-  MutableBytes extend(size_t n) { return writer_.extend(n); }
-
-  // Its key is `shared` bytes of the one before, then `middle`, then `end`.
-  void add(size_t shared, Bytes middle, Bytes end, Bytes value) {
-    const size_t suffix = middle.size() + end.size();
-    if (shared < kShortShared && suffix - 1 < kShortSuffix && value.size() < kShortValue) {
-      u8(static_cast<uint8_t>((shared * kShortSuffix + suffix - 1) * kShortValue + value.size()));
-    } else {
-      u8(kLongForm);
-      u8(static_cast<uint8_t>(shared));
-      u8(static_cast<uint8_t>(suffix));
-      varint(value.size());
+  Lengths() = default;
+  Lengths(size_t shared, size_t suffix, size_t value) {
+    if (shared < kShortShared && suffix - 1 < kShortSuffix && value < kShortValue) {
+      bytes_[size_++] = static_cast<uint8_t>((shared * kShortSuffix + suffix - 1) * kShortValue + value);
+      return;
     }
-    bytes(middle);
-    bytes(end);
-    bytes(value);
+    Writer out(bytes_);
+    out.u8(kLongForm);
+    out.u8(static_cast<uint8_t>(shared));
+    out.u8(static_cast<uint8_t>(suffix));
+    out.varint(value);
+    size_ = out.size();
   }
 
-  [[nodiscard]] Bytes written() const { return writer_.written(); }
+  [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).first(size_); }
 
  private:
-  std::array<uint8_t, 2 * kMaxEntryBytes> room_;
-  Writer writer_{room_};
+  std::array<uint8_t, 5> bytes_{};
+  size_t size_ = 0;
 };
+
+size_t size_of(const auto&... parts) { return (parts.size() + ...); }
+
+// Most parts are shorter than a call of memcpy() is.
+void fill(MutableBytes room, const auto&... parts) {
+  uint8_t* at = room.data();
+  const auto add = [&](Bytes part) {
+    if (part.size() > 4) {
+      std::memcpy(at, part.data(), part.size());
+    } else if (!part.empty()) {
+      const size_t last = part.size() - 1;
+      for (const size_t index : {size_t{0}, last / 2, last - last / 2, last}) at[index] = part[index];
+    }
+    at += part.size();
+  };
+  (add(parts), ...);
+}
 
 // The whole key, while a run is read in order.
 class Key {
@@ -107,9 +129,11 @@ bool is_less(Bytes a, Bytes b) {
 }
 
 // The entries of the run at `offset`; none at the end of the page.
-Bytes run_at(Bytes page, size_t offset) {
-  Reader in(page.subspan(std::min(offset, page.size())));
-  return in.take(in.u16());
+[[gnu::always_inline]] inline Bytes run_at(Bytes page, size_t offset) {
+  if (offset + kRunHeaderBytes > page.size()) return {};
+  const size_t size = load_be<uint16_t>(&page[offset]);
+  return offset + kRunHeaderBytes + size <= page.size() ? page.subspan(offset + kRunHeaderBytes, size)
+                                                        : Bytes();
 }
 
 size_t run_after(Bytes page, size_t offset) { return offset + kRunHeaderBytes + run_at(page, offset).size(); }
@@ -121,39 +145,35 @@ Bytes first_key(Bytes run) {
 
 // Its first eight bytes, padded with zeros.
 uint64_t head_of(Bytes key) {
+  if (key.size() >= 4) {
+    const size_t second = std::min<size_t>(key.size(), 8) - 4;
+    return uint64_t{load_be<uint32_t>(key.data())} << 32 | uint64_t{load_be<uint32_t>(&key[second])}
+                                                               << (32 - 8 * second);
+  }
   uint64_t head = 0;
-  for (size_t i = 0; i < std::min<size_t>(key.size(), 8); ++i) head |= uint64_t{key[i]} << (56 - 8 * i);
+  for (size_t i = 0; i < key.size(); ++i) head |= uint64_t{key[i]} << (56 - 8 * i);
   return head;
 }
 
-constexpr auto kFirstBytes = [] {
-  std::array<uint64_t, 256> masks{};
-  for (size_t count = 0; count < masks.size(); ++count)
-    masks[count] = count < 8 ? ~(UINT64_MAX >> 8 * count) : UINT64_MAX;
-  return masks;
-}();
-
-// The same for a part of a page, in one load.
-uint64_t head_of(Bytes part, Bytes page) {
-  if (part.empty() || page.data() + page.size() - part.data() < 8) [[unlikely]]
-    return head_of(part);
-  return load_be<uint64_t>(part.data()) & kFirstBytes[part.size() % 256];
-}
-
-// Passes the entries of a run whose keys begin below `head`, with no branch that depends on their bytes but
-// the one that ends it. Returns how many bytes the last of them shares with `head`.
-size_t skip_lower_heads(Reader& run, uint64_t head, Bytes page) {
-  uint64_t last = 0;
-  size_t last_size = 0;
-  for (Reader in = run; !in.empty(); run = in) {
-    const Entry entry = read_entry(in);
-    const uint64_t kept = kFirstBytes[entry.shared % 256];
-    const uint64_t next = (last & kept) | (head_of(entry.suffix, page) >> 8 * entry.shared % 64 & ~kept);
-    if (next >= head) break;
-    last = next;
-    last_size = entry.shared + entry.suffix.size();
+// Makes `head` that of the entry at `at`, which follows the key that had it. Returns the entry's size.
+[[gnu::always_inline]] inline size_t advance_head(uint64_t& head, size_t& key_bytes, Bytes page, size_t at) {
+  if (page[at] != kLongForm && at + 9 <= page.size()) [[likely]] {
+    const ShortForm& form = kShortForms[page[at]];
+    head =
+        (head & form.shared_mask) | (load_be<uint64_t>(&page[at + 1]) >> 8 * form.shared & form.suffix_mask);
+    key_bytes = form.shared + form.suffix;
+    return form.entry_bytes;
   }
-  return std::min<size_t>(last_size, std::countl_zero(last ^ head) / 8);
+  Reader in(page.subspan(at));
+  const Entry entry = read_entry(in);
+  const uint64_t kept = first_bytes(entry.shared);
+  const bool is_followed = entry.suffix.size() + entry.value.size() + in.remaining() >= 8 && in.ok();
+  const uint64_t suffix = is_followed
+                              ? load_be<uint64_t>(entry.suffix.data()) & first_bytes(entry.suffix.size())
+                              : head_of(entry.suffix);
+  head = (head & kept) | (suffix >> 8 * entry.shared % 64 & ~kept);
+  key_bytes = entry.shared + entry.suffix.size();
+  return page.size() - at - in.remaining();
 }
 
 }  // namespace
@@ -163,12 +183,11 @@ struct PackedMap::Place {
   size_t page = 0;
   size_t run = 0;
   size_t entry = 0;
+  size_t end = 0;     // of the run
   size_t shared = 0;  // by the key and the entry before
   bool found = false;
 
-  [[nodiscard]] Reader rest_of_run(Bytes bytes) const {
-    return Reader(bytes.first(run_after(bytes, run)).subspan(entry));
-  }
+  [[nodiscard]] Reader rest_of_run(Bytes bytes) const { return Reader(bytes.subspan(entry, end - entry)); }
 };
 
 // The last page that begins at or below the key, or else the first.
@@ -186,37 +205,48 @@ size_t PackedMap::find_page(Bytes key) const {
 }
 
 // The last run that begins at or below the key, or else the very first.
-[[gnu::flatten]] PackedMap::Place PackedMap::find_run(Bytes key) const {
-  Place place{.page = find_page(key)};
-  const Bytes bytes = page(place.page);
-  prefetch_between(bytes.data(), bytes.data() + bytes.size());  // or each hop would wait for memory
+[[gnu::flatten]] PackedMap::Place PackedMap::find_run(size_t index, Bytes key) const {
+  const Bytes bytes = page(index);
   const uint64_t head = head_of(key);
-  for (size_t next = run_after(bytes, 0); next < bytes.size();) {
-    const Bytes run = run_at(bytes, next);
-    const Bytes first = first_key(run);
-    if (const uint64_t its_head = head_of(first, bytes);
-        its_head > head || (its_head == head && is_less(key, first)))
-      break;
-    place.run = std::exchange(next, next + kRunHeaderBytes + run.size());
+  size_t run = 0;
+  size_t next = run_after(bytes, 0);
+  for (Bytes entries = run_at(bytes, next); !entries.empty(); entries = run_at(bytes, next)) {
+    uint64_t its_head = 0;
+    size_t unused = 0;
+    advance_head(its_head, unused, bytes, next + kRunHeaderBytes);
+    if (its_head > head || (its_head == head && is_less(key, first_key(entries)))) break;
+    run = std::exchange(next, next + kRunHeaderBytes + entries.size());
   }
-  place.entry = place.run + kRunHeaderBytes;
-  return place;
+  const size_t end = std::min(next, bytes.size());
+  return {.page = index, .run = run, .entry = std::min(run + kRunHeaderBytes, end), .end = end};
 }
 
-// No key has to be put together. An entry that shares more with the one before than the key does is below the
-// key too, and one that shares less is above it.
-[[gnu::flatten]] PackedMap::Place PackedMap::locate(Bytes key) const {
-  Place place = find_run(key);
-  Reader in = place.rest_of_run(page(place.page));
-  const size_t end = place.entry + in.remaining();
-  place.shared = skip_lower_heads(in, head_of(key), page(place.page));
-  for (place.entry = end - in.remaining(); !in.empty(); place.entry = end - in.remaining()) {
+// It passes the entries whose heads are lower, with no branch that depends on their bytes but the one that
+// ends that. For the rest no key has to be put together: an entry that shares more with the one before than
+// the key does is below the key too, and one that shares less is above it.
+[[gnu::flatten]] PackedMap::Place PackedMap::locate(size_t index, Bytes key) const {
+  Place place = find_run(index, key);
+  const Bytes bytes = page(index);
+  const uint64_t head = head_of(key);
+  uint64_t last = 0;
+  size_t last_bytes = 0;
+  size_t at = place.entry;
+  uint64_t next = 0;
+  for (size_t next_bytes = 0; at < place.end; last = next, last_bytes = next_bytes) {
+    const size_t size = advance_head(next, next_bytes, bytes, at);
+    if (next >= head) break;
+    at += size;
+  }
+  place.entry = std::min(at, place.end);
+  place.shared = std::min({last_bytes, key.size(), static_cast<size_t>(std::countl_zero(last ^ head) / 8)});
+  if (next > head) return place;
+  for (Reader in = place.rest_of_run(bytes); !in.empty(); place.entry = place.end - in.remaining()) {
     const Entry entry = read_entry(in);
     if (entry.shared > place.shared) continue;
     if (entry.shared < place.shared) break;
     const Bytes rest = key.subspan(place.shared);
     if (!is_less(entry.suffix, rest)) {
-      place.found = std::ranges::equal(entry.suffix, rest);
+      place.found = entry.suffix.size() == rest.size() && common_length(entry.suffix, rest) == rest.size();
       break;
     }
     place.shared += common_length(entry.suffix, rest);
@@ -224,52 +254,85 @@ size_t PackedMap::find_page(Bytes key) const {
   return place;
 }
 
+// Or each hop from run to run would wait for memory.
+size_t PackedMap::fetch_page(Bytes key) const {
+  const size_t index = find_page(key);
+  prefetch_between(page(index).data(), page(index).data() + page(index).size());
+  return index;
+}
+
 PackedMap::Value PackedMap::find(Bytes key) const {
   if (empty()) return std::nullopt;
-  const Place place = locate(key);
+  const Place place = locate(fetch_page(key), key);
   Reader in = place.rest_of_run(page(place.page));
   return place.found ? Value(read_entry(in).value) : std::nullopt;
 }
 
-void PackedMap::update(Bytes key, absl::FunctionRef<Value(Value)> edit) {
+void PackedMap::update_in(size_t index, Bytes key, const auto& edit) {
   PERCH_CHECK(!key.empty() && key.size() <= kMaxKeyBytes);
-  const Place place = empty() ? Place{.entry = kRunHeaderBytes} : locate(key);
-  Reader in = empty() ? Reader({}) : place.rest_of_run(page(place.page));
-  const size_t end = place.entry + in.remaining();
+  const Place place = empty() ? Place{.entry = kRunHeaderBytes, .end = kRunHeaderBytes} : locate(index, key);
+  Reader in = empty() ? Reader({}) : place.rest_of_run(page(index));
   const Value before = place.found ? Value(read_entry(in).value) : std::nullopt;
   const Value after = edit(before);
   if (before && after ? std::ranges::equal(*before, *after) : !before && !after) return;
   PERCH_CHECK(!after || after->size() <= kMaxValueBytes);
 
-  Encoding encoding;
-  if (after) encoding.add(place.shared, key.subspan(place.shared), {}, *after);
-  if (!in.empty() && !before) {  // the next entry may share more with the new key than with the one before
+  Bytes suffix = after ? key.subspan(place.shared) : Bytes();
+  const Lengths own = after ? Lengths(place.shared, suffix.size(), after->size()) : Lengths();
+  Lengths of_next;
+  Bytes taken_over;
+  size_t to = place.end - in.remaining();
+  if (!in.empty() && before.has_value() != after.has_value()) {
+    // The next entry may share more with a new key than with the one before, and takes over what it had from
+    // a key that goes.
     const Entry next = read_entry(in);
-    const size_t gained =
-        next.shared == place.shared ? common_length(next.suffix, key.subspan(place.shared)) : 0;
-    encoding.add(next.shared + gained, {}, next.suffix.subspan(gained), next.value);
-  } else if (!in.empty() && !after) {  // and it takes over what it had from a key that goes
-    const Entry next = read_entry(in);
-    const size_t shared = std::min(next.shared, place.shared);
-    encoding.add(shared, key.first(std::min(next.shared, key.size())).subspan(shared), next.suffix,
-                 next.value);
+    const size_t gained = after && next.shared == place.shared ? common_length(next.suffix, suffix) : 0;
+    const size_t shared = after ? next.shared + gained : std::min(next.shared, place.shared);
+    if (!after) taken_over = key.first(std::min(next.shared, key.size())).subspan(shared);
+    of_next = Lengths(shared, taken_over.size() + next.suffix.size() - gained, next.value.size());
+    to = place.end - in.remaining() - next.value.size() - next.suffix.size() + gained;
   }
   if (empty()) {
     pages_.edit().push_back({{std::make_shared<Buffer>(kRunHeaderBytes)}});
     heads_.push_back(0);
     bytes_ += kRunHeaderBytes;
   }
-  replace_in_run(place, end - in.remaining(), encoding.written());
+
+  const Bytes value = after.value_or(Bytes());
+  const size_t size = size_of(own.bytes(), suffix, value, of_next.bytes(), taken_over);
+  const size_t run_bytes =
+      place.end + size - (to - place.entry) - std::min(place.end, place.run + kRunHeaderBytes);
+  const bool grows_at_end = index + 1 == heads_.size() && place.entry == page(index).size();
+  const MutableBytes bytes = splice(index, run_bytes == 0 ? place.run : place.entry, to, size);
+  if (run_bytes != 0) {
+    fill(bytes.subspan(place.entry), own.bytes(), suffix, value, of_next.bytes(), taken_over);
+    store_be(&bytes[place.run], static_cast<uint16_t>(run_bytes));
+  }
+  if (place.entry == kRunHeaderBytes) heads_[index] = head_of(first_key(run_at(bytes, 0)));
+  if (run_bytes > kMaxRunBytes) split_run(place);
+  if (bytes.size() <= kMinPageBytes || bytes.size() > kMaxPageBytes) rebalance(index, grows_at_end);
 }
 
-void PackedMap::replace_in_run(const Place& place, size_t to, Bytes bytes) {
-  const size_t run_bytes = run_at(page(place.page), place.run).size() + bytes.size() - (to - place.entry);
-  splice(place.page, run_bytes == 0 ? place.run : place.entry, to, bytes);
-  if (run_bytes != 0)
-    store_be(&(*pages_.edit()[place.page].content.buffer)[place.run], static_cast<uint16_t>(run_bytes));
-  if (run_bytes > kMaxRunBytes) split_run(place);
-  if (place.entry == kRunHeaderBytes) heads_[place.page] = head_of(first_key(run_at(page(place.page), 0)));
-  rebalance(place.page);
+void PackedMap::update(Bytes key, absl::FunctionRef<Value(Value)> edit) {
+  update_in(empty() ? 0 : fetch_page(key), key, edit);
+}
+
+// Each of the first loops follows one more pointer for all the keys.
+void PackedMap::update(std::span<const Bytes> keys, absl::FunctionRef<Value(Bytes, Value)> edit) {
+  absl::InlinedVector<size_t, 64> found(empty() ? 0 : keys.size());
+  for (size_t i = 0; i < found.size(); ++i) prefetch_object((*pages_)[found[i] = find_page(keys[i])]);
+  for (const size_t index : found) prefetch_line((*pages_)[index].content.buffer.get());
+  for (const size_t index : found)
+    prefetch_between(page(index).data(), page(index).data() + page(index).size());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    // An earlier key may have split or joined pages.
+    const uint64_t head = head_of(keys[i]);
+    size_t index = i < found.size() ? found[i] : heads_.size();
+    const bool holds = index < heads_.size() && heads_[index] < head &&
+                       (index + 1 == heads_.size() || head < heads_[index + 1]);
+    if (!holds) index = empty() ? 0 : find_page(keys[i]);
+    update_in(index, keys[i], [&](Value before) { return edit(keys[i], before); });
+  }
 }
 
 // Before the first entry in its second half, or else before its last.
@@ -283,39 +346,40 @@ void PackedMap::split_run(const Place& place) {
     const Entry entry = read_entry(in);
     const Bytes whole = key.advance(entry);
     if (from < run.size() / 2 && !in.empty()) continue;
-    Encoding first;
-    first.add(0, whole, {}, entry.value);
-    Encoding start;
-    start.u16(static_cast<uint16_t>(first.written().size() + in.remaining()));
-    start.bytes(first.written());
+    const Lengths lengths(0, whole.size(), entry.value.size());
     const size_t entries_at = place.run + kRunHeaderBytes;
-    splice(place.page, entries_at + from, entries_at + run.size() - in.remaining(), start.written());
-    return store_be(&(*pages_.edit()[place.page].content.buffer)[place.run], static_cast<uint16_t>(from));
+    const size_t rest_bytes = entry.value.size() + in.remaining();
+    const MutableBytes bytes = splice(place.page, entries_at + from, entries_at + run.size() - rest_bytes,
+                                      kRunHeaderBytes + size_of(lengths.bytes(), whole));
+    store_be(&bytes[place.run], static_cast<uint16_t>(from));
+    store_be(&bytes[entries_at + from], static_cast<uint16_t>(size_of(lengths.bytes(), whole) + rest_bytes));
+    return fill(bytes.subspan(entries_at + from + kRunHeaderBytes), lengths.bytes(), whole);
   }
 }
 
-void PackedMap::splice(size_t page, size_t from, size_t to, Bytes bytes) {
+// Leaves room for `size` bytes in place of those from `from` to `to`. Returns the whole page.
+MutableBytes PackedMap::splice(size_t page, size_t from, size_t to, size_t size) {
   std::shared_ptr<Buffer>& buffer = pages_.edit()[page].content.buffer;
   const size_t old_size = buffer->size();
-  const size_t size = old_size + bytes.size() - (to - from);
-  bytes_ += size - old_size;
-  if (buffer.use_count() > 1 || size > buffer->capacity() || size < buffer->capacity() / 2) {
-    auto fresh = std::make_shared<Buffer>();
-    fresh->reserve(allocated_size(size));
-    append(*fresh, Bytes(*buffer).first(from));
-    append(*fresh, bytes);
-    append(*fresh, Bytes(*buffer).subspan(to));
-    buffer = std::move(fresh);
-    return;
+  const size_t new_size = old_size + size - (to - from);
+  bytes_ += new_size - old_size;
+  if (buffer.use_count() > 1 || new_size > buffer->capacity() || new_size < buffer->capacity() / 2) {
+    Buffer fresh;
+    fresh.reserve(allocated_size(new_size));
+    append(fresh, Bytes(*buffer).first(from));
+    fresh.resize(from + size);
+    append(fresh, Bytes(*buffer).subspan(to));
+    if (buffer.use_count() > 1) buffer = std::make_shared<Buffer>();
+    return *buffer = std::move(fresh);
   }
-  if (size > old_size) buffer->resize(size);
-  if (size != old_size)
-    std::memmove(buffer->data() + from + bytes.size(), buffer->data() + to, old_size - to);
-  std::ranges::copy(bytes, buffer->data() + from);
-  buffer->resize(size);
+  if (new_size > old_size) buffer->resize(new_size);
+  if (new_size != old_size) std::memmove(buffer->data() + from + size, buffer->data() + to, old_size - to);
+  if (new_size < old_size) buffer->resize(new_size);
+  return *buffer;
 }
 
-void PackedMap::rebalance(size_t index) {
+// Keys that come in order leave their pages as full as can be.
+void PackedMap::rebalance(size_t index, bool grows_at_end) {
   const Bytes bytes = page(index);
   auto& pages = pages_.edit();
   Page* const position = pages.begin() + static_cast<ptrdiff_t>(index);
@@ -324,16 +388,18 @@ void PackedMap::rebalance(size_t index) {
     pages.erase(position);
     heads_.erase(head);
     if (pages.empty()) *this = {};
-  } else if (bytes.size() > kMaxPageBytes) {
+  } else if (bytes.size() > kMaxPageBytes + (grows_at_end ? 2 * kMinPageBytes : 0)) {
     size_t middle = run_after(bytes, 0);
-    while (run_after(bytes, middle) < bytes.size() / 2) middle = run_after(bytes, middle);
+    while (run_after(bytes, middle) < (grows_at_end ? kMaxPageBytes : bytes.size() / 2))
+      middle = run_after(bytes, middle);
     if (middle <= kMinPageBytes || middle + kMinPageBytes >= bytes.size()) return;
     heads_.insert(head + 1, head_of(first_key(run_at(bytes, middle))));
     Page upper{{std::make_shared<Buffer>(copy_of(bytes.subspan(middle)))}};
     position->content.buffer = std::make_shared<Buffer>(copy_of(bytes.first(middle)));
     pages.insert(position + 1, std::move(upper));
   } else if (index > 0 && bytes.size() <= kMinPageBytes) {
-    splice(index - 1, page(index - 1).size(), page(index - 1).size(), bytes);
+    const size_t end = page(index - 1).size();
+    fill(splice(index - 1, end, end, bytes.size()).subspan(end), bytes);
     bytes_ -= bytes.size();
     pages.erase(position);
     heads_.erase(head);
@@ -349,7 +415,8 @@ void PackedMap::list_heads() {
 bool PackedMap::visit(Bytes from, Visitor visitor) const {
   if (empty()) return true;
   bool begun = false;
-  for (Place place = find_run(from); place.page < pages_->size(); place = {.page = place.page + 1}) {
+  for (Place place = find_run(fetch_page(from), from); place.page < pages_->size();
+       place = {.page = place.page + 1}) {
     for (const Bytes bytes = page(place.page); place.run < bytes.size();
          place.run = run_after(bytes, place.run)) {
       Key key;

@@ -3,7 +3,7 @@
 // An ordered map of short byte strings that takes little more memory than its contents.
 //
 // As in a LevelDB block, each key is stored as its difference from the one before, and a *run* of entries
-// begins with a whole key. Runs lie end to end in pages of a few kilobytes. A page is copied before it is
+// begins with a whole key. Runs lie end to end in pages of a kilobyte. A page is copied before it is
 // changed if a snapshot still holds it, so saving a map takes time by its pages and not by its entries, and
 // loading it builds nothing.
 
@@ -27,6 +27,8 @@ class PackedMap {
 
   // `edit` is given the key's value, if any, and returns the new one, which must not lie in this map.
   void update(Bytes key, absl::FunctionRef<Value(Value)> edit);
+  // The same for several keys in turn, which wait for memory together.
+  void update(std::span<const Bytes> keys, absl::FunctionRef<Value(Bytes key, Value)> edit);
   void put(Bytes key, Bytes value) {
     update(key, [&](Value /*old*/) { return value; });
   }
@@ -63,12 +65,13 @@ class PackedMap {
 
   [[nodiscard]] Bytes page(size_t index) const { return *(*pages_)[index].content.buffer; }
   [[nodiscard]] size_t find_page(Bytes key) const;
-  [[nodiscard]] Place find_run(Bytes key) const;
-  [[nodiscard]] Place locate(Bytes key) const;
-  void splice(size_t page, size_t from, size_t to, Bytes bytes);
-  void replace_in_run(const Place& place, size_t to, Bytes bytes);
+  [[nodiscard]] size_t fetch_page(Bytes key) const;
+  [[nodiscard]] Place find_run(size_t page, Bytes key) const;
+  [[nodiscard]] Place locate(size_t page, Bytes key) const;
+  void update_in(size_t page, Bytes key, const auto& edit);
+  MutableBytes splice(size_t page, size_t from, size_t to, size_t size);
   void split_run(const Place& place);
-  void rebalance(size_t page);
+  void rebalance(size_t page, bool grows_at_end);
   void list_heads();
 
   CopyOnWrite<absl::InlinedVector<Page, 1>> pages_;

@@ -28,28 +28,29 @@ bool names_any(Bytes cluster_list, std::span<const Ipv4Address> clusters) {
 // Attributes by type, to be edited and encoded again.
 class AttributeList {
  public:
-  void add(const bgp::Attribute& attribute) { list_.push_back({attribute}); }
+  void add(const bgp::Attribute& attribute) { list_.insert(place_of(attribute.type), {attribute}); }
 
   // Puts a word before the value, and makes the attribute if need be.
   template <class Word>
   void prepend(Type type, Word word) {
-    auto found = std::ranges::find(list_, type, &Item::type);
-    if (found == list_.end())
+    Item* found = place_of(type);
+    if (found == list_.end() || found->type() != type)
       found = list_.insert(found, Item{.attribute = {.flags = bgp::category_of(type), .type = type}});
     store_be(found->word.data(), word);
     found->word_bytes = sizeof(Word);
   }
 
   [[nodiscard]] std::optional<Buffer> encode() {
-    std::ranges::sort(list_, {}, &Item::type);
-    Buffer bytes;
+    size_t size = 0;
+    for (const Item& item : list_) size += attribute_bytes(item.word_bytes + item.attribute.value.size());
+    if (size > bgp::kMaxAttributeBytes) return std::nullopt;
+    Buffer bytes(size);
+    Writer out(bytes);
     for (const auto& [attribute, word, word_bytes] : list_) {
-      Writer value =
-          bgp::add_attribute(bytes, attribute.flags, attribute.type, word_bytes + attribute.value.size());
-      value.bytes(Bytes(word).first(word_bytes));
-      value.bytes(attribute.value);
+      write_attribute_header(out, attribute.flags, attribute.type, word_bytes + attribute.value.size());
+      out.bytes(Bytes(word).first(word_bytes));
+      out.bytes(attribute.value);
     }
-    if (bytes.size() > bgp::kMaxAttributeBytes) return std::nullopt;
     return bytes;
   }
 
@@ -61,6 +62,13 @@ class AttributeList {
 
     [[nodiscard]] Type type() const { return attribute.type; }
   };
+
+  // Most come in order.
+  Item* place_of(Type type) {
+    Item* place = list_.end();
+    while (place != list_.begin() && place[-1].type() >= type) --place;
+    return place;
+  }
 
   absl::InlinedVector<Item, 12> list_;
 };

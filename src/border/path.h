@@ -33,6 +33,14 @@ void for_each_attribute(Bytes attributes, auto&& visit) {
   }
 }
 
+// As bgp::add_attribute(), in room that was sized beforehand.
+constexpr size_t attribute_bytes(size_t length) { return (length > 0xff ? 4 : 3) + length; }
+inline void write_attribute_header(Writer& out, uint8_t flags, bgp::AttributeType type, size_t length) {
+  out.u8(length > 0xff ? flags | bgp::kExtendedLength : flags & ~bgp::kExtendedLength);
+  out.u8(raw(type));
+  length > 0xff ? out.u16(static_cast<uint16_t>(length)) : out.u8(static_cast<uint8_t>(length));
+}
+
 using bgp::attributes_of;
 using bgp::find_attribute;
 

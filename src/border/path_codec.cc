@@ -20,25 +20,34 @@ constexpr Type kAsSequence = Type::mp_unreach;
 
 constexpr uint8_t kSequence = raw(routing::AsSegment::Type::sequence);
 
-struct Encoded {
-  Type type{};
-  Bytes bytes;
-};
-using EncodedList = absl::InlinedVector<Encoded, 12>;
+// Those of a base that the mask covers, in order of type.
+class BaseAttributes {
+ public:
+  explicit BaseAttributes(Bytes attributes) : in_(attributes) { advance(); }
 
-EncodedList split(Bytes attributes) {
-  EncodedList list;
-  for_each_attribute(attributes, [&](const bgp::Attribute& attribute, Bytes bytes) {
-    list.push_back({attribute.type, bytes});
-  });
-  return list;
-}
+  [[nodiscard]] bool has_more() const { return !encoded_.empty(); }
+  [[nodiscard]] Type type() const { return Type{encoded_[1]}; }
+  [[nodiscard]] Bytes encoded() const { return encoded_; }
+  [[nodiscard]] uint64_t bit() const { return uint64_t{1} << (kFirstAttributeBit + count_ - 1); }
+
+  void advance() {
+    const Bytes start = in_.rest();
+    bgp::read_attribute(in_);
+    encoded_ =
+        in_.ok() && ++count_ <= kMaskedAttributes ? start.first(start.size() - in_.remaining()) : Bytes();
+  }
+
+ private:
+  Reader in_;
+  Bytes encoded_;
+  size_t count_ = 0;
+};
 
 bool is_one_sequence(Bytes value) {
   return value.size() > 2 && value[0] == kSequence && value.size() == 2 + value[1] * sizeof(config::Asn);
 }
 
-void write_literal(Appender& out, const bgp::Attribute& attribute) {
+void write_literal(Writer& out, const bgp::Attribute& attribute) {
   const uint8_t flags = attribute.flags & ~bgp::kExtendedLength;
   if (flags != bgp::category_of(attribute.type)) {
     out.u8(raw(kWithFlags));
@@ -55,15 +64,16 @@ void write_literal(Appender& out, const bgp::Attribute& attribute) {
 }
 
 // Appends the next attribute of `in`, after calling `before(its type)`.
-void read_literal(Reader& in, Buffer& out, const auto& before) {
+void read_literal(Reader& in, Writer& out, const auto& before) {
   Type type{in.u8()};
   if (type == kAsSequence) {
     before(Type::as_path);
     const uint8_t count = in.u8();
-    Writer value = bgp::add_attribute(out, Type::as_path, 2 + count * sizeof(config::Asn));
-    value.u8(kSequence);
-    value.u8(count);
-    for (uint8_t i = 0; i < count; ++i) value.u32(static_cast<uint32_t>(in.varint()));
+    if (count > in.remaining()) return in.fail();
+    write_attribute_header(out, bgp::kTransitive, Type::as_path, 2 + count * sizeof(config::Asn));
+    out.u8(kSequence);
+    out.u8(count);
+    for (uint8_t i = 0; i < count; ++i) out.u32(static_cast<uint32_t>(in.varint()));
     return;
   }
   uint8_t flags = bgp::category_of(type);
@@ -73,17 +83,23 @@ void read_literal(Reader& in, Buffer& out, const auto& before) {
   }
   before(type);
   const Bytes value = in.take(in.varint());
-  bgp::add_attribute(out, flags, type, value.size()).bytes(value);
+  write_attribute_header(out, flags, type, value.size());
+  out.bytes(value);
+}
+
+// For one call at a time.
+Writer scratch(size_t bytes) {
+  thread_local Buffer room;
+  if (room.size() < bytes) room.resize(bytes);
+  return Writer(room);
 }
 
 }  // namespace
 
-void encode_difference(Buffer& out, const Path& path, const Path& base) {
-  EncodedList shared = split(base.attributes);
-  shared.resize(std::min(shared.size(), kMaskedAttributes));
-  uint64_t mask = ((uint64_t{1} << shared.size()) - 1) << kFirstAttributeBit;
-  Buffer rest;
-  Appender literals(rest);
+// No literal takes more than twice the bytes of its attribute.
+[[gnu::flatten]] void encode_difference(Buffer& out, const Path& path, const Path& base) {
+  uint64_t mask = 0;
+  Writer literals = scratch(16 + 2 * path.attributes.size());
   if (path.next_hop != base.next_hop) {
     mask |= kOtherNextHop;
     literals.u32(path.next_hop.value);
@@ -92,31 +108,33 @@ void encode_difference(Buffer& out, const Path& path, const Path& base) {
     mask |= kOtherLabel;
     literals.varint(raw(path.label));
   }
+  BaseAttributes shared(base.attributes);
   for_each_attribute(path.attributes, [&](const bgp::Attribute& attribute, Bytes bytes) {
-    const auto* const same = std::ranges::find(shared, attribute.type, &Encoded::type);
-    if (same == shared.end() || !std::ranges::equal(same->bytes, bytes))
-      return write_literal(literals, attribute);
-    mask &= ~(uint64_t{1} << (kFirstAttributeBit + (same - shared.begin())));
+    for (; shared.has_more() && shared.type() < attribute.type; shared.advance()) mask |= shared.bit();
+    if (shared.has_more() && std::ranges::equal(shared.encoded(), bytes)) return shared.advance();
+    write_literal(literals, attribute);
   });
+  for (; shared.has_more(); shared.advance()) mask |= shared.bit();
   Appender(out).varint(mask);
-  append(out, rest);
+  append(out, literals.written());
 }
 
-Path decode_difference(Bytes difference, const Path& base) {
+// No attribute takes more than six times the bytes of its literal, or of what there is of that.
+[[gnu::flatten]] Path decode_difference(Bytes difference, const Path& base) {
   Reader in(difference);
   const uint64_t mask = in.varint();
   Path path{(mask & kOtherNextHop) != 0 ? Ipv4Address{in.u32()} : base.next_hop,
             (mask & kOtherLabel) != 0 ? config::Label(in.varint()) : base.label};
-  make_room(path.attributes, base.attributes.size() + difference.size());
-  const EncodedList shared = split(base.attributes);
-  size_t next = 0;
+  Writer out = scratch(base.attributes.size() + 6 * difference.size());
+  BaseAttributes shared(base.attributes);
   const auto add_shared_through = [&](Type type) {
-    for (; next < std::min(shared.size(), kMaskedAttributes) && shared[next].type <= type; ++next) {
-      if ((mask >> (kFirstAttributeBit + next) & 1) == 0) append(path.attributes, shared[next].bytes);
+    for (; shared.has_more() && shared.type() <= type; shared.advance()) {
+      if ((mask & shared.bit()) == 0) out.bytes(shared.encoded());
     }
   };
-  while (!in.empty()) read_literal(in, path.attributes, add_shared_through);
+  while (!in.empty()) read_literal(in, out, add_shared_through);
   add_shared_through(Type{UINT8_MAX});
+  path.attributes = copy_of(out.written());
   return path;
 }
 

@@ -35,11 +35,12 @@ Record read_record(RecordNumber number, Bytes value) {
 }
 
 void write_record_head(Buffer& value, const Record& record) {
-  value.clear();
-  Appender out(value);
+  std::array<uint8_t, 30> room;
+  Writer out(room);
   out.varint(uint64_t{record.source} << kRankBits | raw(record.rank));
   out.varint(record.number - record.since);
   out.varint(record.difference.size());
+  value.assign(room.begin(), room.begin() + out.size());
   append(value, record.difference);
 }
 
@@ -67,16 +68,15 @@ class RdTable::Edit {
     scratch_.paths.push_back({.number = UINT64_MAX, .source = source, .difference = scratch_.differences});
   }
 
-  void change(Bytes prefix) {
-    table_.index_.update(prefix, [&](PackedMap::Value before) -> PackedMap::Value {
-      Candidates candidates;
-      for (Reader in(before.value_or(Bytes())); !in.empty();) candidates.push_back(load(in.varint()));
-      decide(prefix, candidates);
-      if (candidates.empty()) return std::nullopt;
-      scratch_.value.clear();
-      for (const size_t each : candidates) Appender(scratch_.value).varint(scratch_.paths[each].number);
-      return Bytes(scratch_.value);
-    });
+  // From the prefix's entry in the index to its new one.
+  [[gnu::flatten]] PackedMap::Value change(Bytes prefix, PackedMap::Value before) {
+    if (!before) {
+      if (!announces_) return std::nullopt;
+      Writer number(one_number_);
+      number.varint(scratch_.paths[add(kAnnounced, Rank::best, prefix)].number);
+      return Bytes(number.written());
+    }
+    return replace(prefix, *before);
   }
 
   // The new records point into the old, so they are encoded before the log changes.
@@ -106,7 +106,7 @@ class RdTable::Edit {
 
   struct Route {
     size_t path = 0;
-    Bytes prefix;
+    Bytes prefix;  // an addition may have several
   };
 
   struct Opened {
@@ -128,6 +128,16 @@ class RdTable::Edit {
   static Scratch& scratch() {
     thread_local Scratch scratch;
     return scratch;
+  }
+
+  [[gnu::noinline]] PackedMap::Value replace(Bytes prefix, Bytes numbers) {
+    Candidates candidates;
+    for (Reader in(numbers); !in.empty();) candidates.push_back(load(in.varint()));
+    if (!candidates.empty()) decide(prefix, candidates);
+    if (candidates.empty()) return std::nullopt;
+    scratch_.value.clear();
+    for (const size_t each : candidates) Appender(scratch_.value).varint(scratch_.paths[each].number);
+    return Bytes(scratch_.value);
   }
 
   size_t load(RecordNumber number) {
@@ -153,10 +163,6 @@ class RdTable::Edit {
 
   // Leaves the prefix's paths in `candidates`, the best first.
   void decide(Bytes prefix, Candidates& candidates) {
-    if (candidates.empty()) {
-      if (announces_) candidates.push_back(add(kAnnounced, Rank::best, prefix));
-      return;
-    }
     const size_t old_best = candidates.front();
     if (!replace_own(prefix, candidates)) return;
     const Record old = scratch_.paths[old_best];
@@ -219,7 +225,12 @@ class RdTable::Edit {
       paths.push_back({number, since.value_or(number), paths[from].source, rank, paths[from].difference});
       open = &opened_.emplace_back(Opened{from, paths.size() - 1, since});
     }
-    scratch_.additions.push_back({open->path, prefix});
+    Route* last = scratch_.additions.empty() ? nullptr : &scratch_.additions.back();
+    if (last != nullptr && last->path == open->path && last->prefix.end() == prefix.begin()) {
+      last->prefix = {last->prefix.begin(), prefix.end()};
+    } else {
+      scratch_.additions.push_back({open->path, prefix});
+    }
     count(paths[open->path], 1);
     return open->path;
   }
@@ -270,14 +281,17 @@ class RdTable::Edit {
   Scratch& scratch_ = scratch();
   absl::InlinedVector<Opened, 4> opened_;
   std::map<size_t, Path> decoded_;
+  std::array<uint8_t, 10> one_number_;
 };
 
 void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes) {
-  Edit edit(*this, kind, path, changes);
+  absl::InlinedVector<Bytes, kMostPrefixesInARecord> keys;
   for (Reader in(prefixes); !in.empty();) {
     const Bytes prefix = take_packed(in);
-    if (in.ok() && prefix.size() <= routing::kMostPackedBytes) edit.change(prefix);
+    if (in.ok() && prefix.size() <= routing::kMostPackedBytes) keys.push_back(prefix);
   }
+  Edit edit(*this, kind, path, changes);
+  index_.update(keys, [&](Bytes prefix, PackedMap::Value before) { return edit.change(prefix, before); });
   edit.commit();
 }
 

@@ -122,6 +122,9 @@ class RdTable {
   [[nodiscard]] bool empty() const { return index_.empty(); }
   [[nodiscard]] uint64_t routes() const { return routes_; }
   [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] bool has_routes_of(Ipv4Address peer) const {
+    return std::ranges::count(tally_, peer, &SenderCounts::peer) != 0;
+  }
   [[nodiscard]] uint64_t memory_bytes() const;
 
   template <class Archive>

@@ -97,7 +97,8 @@ PagedSet<Ipv4Address> Rib::peers_that_want(Target target) const {
 
 std::vector<Target> Rib::targets_sent_by(Ipv4Address peer) const {
   std::set<Target> targets;
-  for (const TableKey key : peers_.at(peer).sourced) targets.merge(std::set(tables_.at(key).targets));
+  for (const TableKey key : peers_.at(peer).sourced)
+    targets.insert(tables_.at(key).targets.begin(), tables_.at(key).targets.end());
   targets.erase(kEveryTarget);
   return {targets.begin(), targets.end()};
 }
@@ -229,14 +230,16 @@ void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::spa
   catch_up(address, key);
   Table& table = find_or_add_table(key);
   for (const Target target : kind.targets) add_target(key, table, target);
-  if (peer.sourced.insert(key)) add_sender(key, table, address);
+  if (!table.routes.has_routes_of(address) && peer.sourced.insert(key)) add_sender(key, table, address);
   change(key, table, kind, &path, prefixes);
   if (held_until) hold(key, table, *held_until);
 }
 
 void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes) {
   spent_ += kRouteCost;
-  if (peers_.at(peer).sourced.contains(key)) change(key, tables_.at(key), {.peer = peer}, nullptr, prefixes);
+  Table* table = tables_.find(key);
+  if (table != nullptr && table->senders.contains(peer))
+    change(key, *table, {.peer = peer}, nullptr, prefixes);
 }
 
 Rib::Table& Rib::find_or_add_table(TableKey key) {
@@ -249,7 +252,7 @@ Rib::Table& Rib::find_or_add_table(TableKey key) {
 
 // No route of the table has had the target, so its peers can begin to be sent such routes without a walk.
 void Rib::add_target(TableKey key, Table& table, Target target) {
-  if (!table.targets.insert(target).second) return;
+  if (!table.targets.insert(target)) return;
   TargetUse& use = targets_[target];
   use.tables.insert(key);
   use.bytes += table.charged_bytes;
@@ -260,7 +263,7 @@ void Rib::add_target(TableKey key, Table& table, Target target) {
 
 // The table has no routes, so its subscriptions need no review.
 void Rib::remove_last_target(TableKey key, Table& table) {
-  const Target target = *table.targets.rbegin();
+  const Target target = table.targets.last_key();
   table.targets.erase(target);
   TargetUse& use = targets_.at(target);
   use.tables.erase(key);
@@ -306,7 +309,7 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
   const RecordNumber old_end = table.routes.end();
   RdTable::BestChanges changes;
   edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes); });
-  tell_subscribers(key, table, old_end, kind.targets, changes);
+  tell_subscribers(key, table, old_end, kind, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
             kRouteCost * changes.size();
 }
@@ -318,6 +321,10 @@ void Rib::edit_routes(Table& table, absl::FunctionRef<void()> edit) {
   edit();
   const Tally& after = table.routes.tally();
   if (after == before) return;
+  if (before.size() == 1 && after.size() == 1 && before[0].peer == after[0].peer) {
+    return add_counts(after[0].peer, {uint64_t{after[0].routes} - before[0].routes,
+                                      uint64_t{after[0].stale} - before[0].stale});
+  }
   count_routes(after, 1);
   count_routes(before, -1);
 }

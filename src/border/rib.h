@@ -12,6 +12,8 @@
 #include <map>
 #include <set>
 
+#include <boost/container/flat_set.hpp>
+
 #include "base/cost.h"
 #include "base/time.h"
 #include "bgp/afi_safi.h"
@@ -44,9 +46,12 @@ struct RouteCounts {
   bool operator==(const RouteCounts&) const = default;
 };
 
+// For sets that change at every turn, and so should allocate nothing.
+using Addresses = boost::container::flat_set<Ipv4Address>;
+
 // What the peers must hear of, since the last take_news().
 struct RibNews {
-  std::set<Ipv4Address> peers;  // that have updates now, or must be asked for their routes again
+  Addresses peers;  // that have updates now, or must be asked for their routes again
   std::vector<std::pair<Target, bool>> imports;  // that the first client has asked for, or the last given up
 
   // Stale routes that some peers are about to be sent withdrawals of.
@@ -58,6 +63,8 @@ struct RibNews {
     bool concerns_outside = false;
   };
   std::vector<Dead> dead;
+
+  [[nodiscard]] bool empty() const { return peers.empty() && imports.empty() && dead.empty(); }
 };
 
 class Rib {
@@ -178,6 +185,7 @@ class Rib {
 
   // ---
 
+  [[nodiscard]] bool has_news() const { return !news_.empty(); }
   RibNews take_news() { return std::exchange(news_, {}); }
 
   // In order, until the visitor returns false.
@@ -238,11 +246,11 @@ class Rib {
  private:
   struct Table {
     RdTable routes;
-    std::set<Target> targets;       // that any of its routes has had
-    std::set<Ipv4Address> senders;  // that have sent any
+    PagedSet<Target> targets;       // that any of its routes has had
+    PagedSet<Ipv4Address> senders;  // that have sent any
     // One that its peer does not list as `subscribed` is of a session that has ended, and awaits a walk.
     PagedMap<Ipv4Address, Subscription> subscribers;
-    std::set<Ipv4Address> narrowing;  // those of them that may hold routes which they no longer want
+    PagedSet<Ipv4Address> narrowing;  // those of them that may hold routes which they no longer want
     RecordNumber sweep_cursor = 0;
     uint64_t counted_routes = 0;
     uint64_t charged_bytes = 0;
@@ -376,8 +384,11 @@ class Rib {
   void refresh_subscription(Ipv4Address address, TableKey key);
   void begin_refresh(Ipv4Address address, TableKey key);
   static void begin_feed(Peer& peer, TableKey key);
-  void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
+  void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Source::Kind& announced,
                         std::span<const BestChange> changes);
+  using Concerned = absl::InlinedVector<Ipv4Address, 32>;
+  [[nodiscard]] Concerned peers_concerned(const Table& table,
+                                          std::span<const Source::Kind* const> kinds) const;
   void hold(TableKey key, const Table& table, Time until);
   void release_held();
   size_t take_turn(Ipv4Address address, TableKey key, PullLimit limit, Buffer& out);

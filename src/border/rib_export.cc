@@ -15,18 +15,18 @@ void sort_and_deduplicate(auto& list) {
   list.erase(std::unique(list.begin(), list.end()), list.end());
 }
 
-Targets targets_changed(const RdTable& table, Targets targets, std::span<const BestChange> changes) {
-  absl::InlinedVector<uint32_t, 4> sources;
+using Kinds = absl::InlinedVector<const Source::Kind*, 4>;
+
+Kinds kinds_changed(const RdTable& table, const Source::Kind& announced,
+                    std::span<const BestChange> changes) {
+  Kinds kinds{&announced};
   for (const BestChange& change : changes) {
     for (const uint32_t source : {change.old_source, change.new_source}) {
-      if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+      const Source::Kind* kind = &table.source(source).kind;
+      if (source != BestChange::kNone && std::ranges::count(kinds, kind) == 0) kinds.push_back(kind);
     }
   }
-  for (const uint32_t source : sources)
-    std::ranges::copy(table.source(source).kind.targets, std::back_inserter(targets));
-  targets.push_back(kEveryTarget);
-  sort_and_deduplicate(targets);
-  return targets;
+  return kinds;
 }
 
 }  // namespace
@@ -157,23 +157,41 @@ void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
   begin_feed(peer, key);
 }
 
-// `old_end` is where the table's log ended before the changes.
-void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
-                           std::span<const BestChange> changes) {
-  if (old_end == table.routes.end() && changes.empty()) return;
-  absl::InlinedVector<Ipv4Address, 32> concerned(table.narrowing.begin(), table.narrowing.end());
-  for (const Target target : targets_changed(table.routes, announced, changes)) {
-    if (const TargetUse* use = std::as_const(targets_).find(target))
+// All the subscribers if they are few, which spares looking the targets up.
+Rib::Concerned Rib::peers_concerned(const Table& table, std::span<const Source::Kind* const> kinds) const {
+  constexpr size_t kFewSubscribers = 8;
+  Concerned concerned;
+  if (table.subscribers.size() <= kFewSubscribers) {
+    for (const auto& [address, subscription] : table.subscribers) concerned.push_back(address);
+    return concerned;
+  }
+  Targets targets{kEveryTarget};
+  for (const Source::Kind* kind : kinds) std::ranges::copy(kind->targets, std::back_inserter(targets));
+  sort_and_deduplicate(targets);
+  for (const Target target : targets) {
+    if (const TargetUse* use = targets_.find(target))
       std::ranges::copy(use->peers, std::back_inserter(concerned));
   }
+  std::ranges::copy(table.narrowing, std::back_inserter(concerned));
   std::ranges::copy(narrowing_, std::back_inserter(concerned));
   if (table.senders.size() > 1) std::ranges::copy(table.senders, std::back_inserter(concerned));
   sort_and_deduplicate(concerned);
+  return concerned;
+}
+
+// `old_end` is where the table's log ended before the changes.
+void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Source::Kind& announced,
+                           std::span<const BestChange> changes) {
+  if (old_end == table.routes.end() && changes.empty()) return;
+  const Kinds kinds = kinds_changed(table.routes, announced, changes);
+  const Concerned concerned = peers_concerned(table, kinds);
   spent_ += (kSubscriberCost + kToldChangeCost * changes.size()) * concerned.size();
   for (const Ipv4Address address : concerned) {
     Subscription* found = table.subscribers.find(address);
     if (found == nullptr) continue;
     Subscription& subscription = *found;
+    const auto passes = [&](const Source::Kind* each) { return subscription.filter().passes(*each); };
+    if (subscription.is_idle() && std::ranges::none_of(kinds, passes)) continue;
     const bool was_idle = subscription.wake(old_end);
     const bool owed_withdrawals = subscription.owes_withdrawals();
     memory_bytes_ -= subscription.memory_bytes();

@@ -17,6 +17,10 @@ struct TableKey {
   Family family{};
 
   auto operator<=>(const TableKey&) const = default;
+  template <class H>
+  friend H AbslHashValue(H h, const TableKey& key) {
+    return H::combine(std::move(h), key.rd, key.family);
+  }
 };
 
 // Which of a table's routes a peer is sent.
