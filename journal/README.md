@@ -61,6 +61,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
+| [copies-without-a-pace](copies-without-a-pace.md) | A copy has turns of its own at both hosts, and copies share a window of what they moved in the last 7 ms, with no fixed pace. |
 | [echoes](echoes.md) | An echo is known at import, by our AS or by the sandbox's own mark. It never competes, and under `max_prefix` it is not kept. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [floating-statics](floating-statics.md) | A static route has a distance, which travels over the backbone as a local preference. A new BFD session counts as up for its first 5 s. |

@@ -145,17 +145,8 @@ void Follower::judge_source(Time now) {
   retry(now, kAtOnce);
 }
 
-Time Follower::work_due_at() const {
-  if (!queue_.empty() || marker_) return Time{};
-  return download_ ? download_->due_at() : kNever;
-}
-
 std::optional<ownership::Marker> Follower::work(Time now) {
-  if (!queue_.empty()) {
-    replay_run(now);
-  } else if (download_ && download_->due_at() <= now) {
-    add_chunk(now);
-  }
+  if (!queue_.empty()) replay_run(now);
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
 }
 

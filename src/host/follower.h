@@ -24,11 +24,13 @@ class Follower {
 
   Time poll(Time now, Epoch epoch, const ownership::Process& owner);
 
-  [[nodiscard]] Time work_due_at() const;
+  [[nodiscard]] Time chunk_due_at() const { return download_ ? download_->due_at() : kNever; }
+  void add_chunk(Time now);
+
   [[nodiscard]] bool has_batches() const { return !queue_.empty(); }
   [[nodiscard]] bool has_marker() const { return marker_.has_value(); }  // that it has yet to reach
 
-  // Replays a batch or adds a chunk. Returns the marker, if it has come to one.
+  // Replays a batch. Returns the marker, if it has come to one.
   std::optional<ownership::Marker> work(Time now);
 
   // Replays all that it has received, and follows no more.
@@ -70,7 +72,6 @@ class Follower {
   void on_checkpoint(Time now, const Checkpoint& checkpoint);
   void start_download(Time now, bool is_other_build);
   void judge_source(Time now);
-  void add_chunk(Time now);
   void report_room(Time now);
   bool outgrows_host(Time now);
   void stop_for_room();

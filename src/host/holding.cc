@@ -91,7 +91,7 @@ void Holding::on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch) {
     uploads_.emplace_back(stream, fetch, *sandbox_, host_);
   }
   const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
-  if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch(now, host_);
+  if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch(now, fetch, host_);
 }
 
 void Holding::end_upload(runtime::StreamId stream) {

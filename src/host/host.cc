@@ -27,12 +27,6 @@ constexpr Duration kTurn = 200us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr int kMaxSlicesInTurn = 64;
 
-Scheduler::Work work_of(Time now, const Replica& replica) {
-  using enum Scheduler::Work;
-  if (replica.is_behind()) return replay;
-  return replica.has_chunk_due(now) ? copy : routing;
-}
-
 size_t write_peer_counters(Time now, const Replica& replica, proto::CounterPage::Customer& entry) {
   if (!replica.is_owner()) return 0;
   for (const bgp::PeerStatistics& each : replica.sandbox()->peer_statistics(now)) {
@@ -293,7 +287,9 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
   if (!replica.holds_up_handover()) scheduler_.stop_hurrying(id);
-  if (replica.has_work(now)) scheduler_.add(id, work_of(now, replica), replica.is_border());
+  using enum Scheduler::Work;
+  if (replica.has_work(now)) scheduler_.add(id, replica.is_behind() ? replay : routing, replica.is_border());
+  if (replica.has_chunk_due(now)) scheduler_.add(id, copy, replica.is_border());
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);
@@ -332,13 +328,19 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
   const Suspect suspect(id);
   int slices = 0;
   Time done_at = now;
-  if (queries_.has_work(id)) queries_.work(now, id, replica.switch_mtus());
+  const bool copies = scheduler_.is_turn_of_copy();
+  if (!copies && queries_.has_work(id)) queries_.work(now, id, replica.switch_mtus());
   do {
-    replica.work(now, 0);
+    if (copies) {
+      replica.copy_chunk(now);
+    } else {
+      replica.work(now, 0);
+    }
     attend(now, id, replica);
     done_at = network().now();
   } while (++slices < most_slices && done_at - now < quantum_ &&
-           (replica.is_behind() || replica.has_chunk_due(done_at)));
+           (copies ? replica.has_chunk_due(done_at) : replica.is_behind()));
+  if (!copies) replica.charge(done_at - now);
   scheduler_.charge(done_at, id, done_at - now, replica.limits().cpu_percent);
   return slices;
 }

@@ -6,7 +6,12 @@ namespace perch {
 
 template <>
 Buffer save(const host::Message& value) {
-  return save_tagged(value);
+  constexpr size_t kUsualBytes = 64;
+  const auto* chunk = std::get_if<host::Chunk>(&value.body);
+  Buffer bytes;
+  bytes.reserve(kUsualBytes + (chunk != nullptr ? chunk->bytes.size() : 0));
+  TaggedSaver{bytes}(value);
+  return bytes;
 }
 
 template <>

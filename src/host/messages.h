@@ -66,12 +66,16 @@ struct Cramped {
 };
 struct Unfollow {};
 
-// --- Copying a sandbox. Each Fetch is answered with one Chunk, which paces the copy to its slower end.
+// --- Copying a sandbox. The receiver opens with kOpeningFetches, and sends another for each Chunk that it
+// has added, which paces the copy to its slower end.
+
+inline constexpr size_t kOpeningFetches = 8;
 
 struct Fetch {
   Request request{};
   bool first = false;
   bool takes_slices = false;  // release 0.2.1 sends a border in one step without it
+  uint64_t window_bytes = 0;  // that may be on their way; without it, one chunk for each Fetch
 };
 struct Chunk {
   Request request{};

@@ -10,7 +10,6 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kCorrectionGap = ownership::kRepeat;
-constexpr uint32_t kBatchesPerChunk = 64;
 constexpr Duration kWholeSlice = 400us;
 constexpr Duration kLongestBrake = 500ms;     // between two slices of routing, for a copy's sake
 constexpr Duration kLongestWaitForGate = 6s;  // likewise, if keepalives alone keep the gate behind
@@ -195,7 +194,7 @@ Time Replica::attend(Time now) {
     deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner());
   }
   // Work that is due already is the scheduler's.
-  for (const Time due : {holding_.upload_due_at(), follower_.work_due_at(), braked_until(now)}) {
+  for (const Time due : {holding_.upload_due_at(), follower_.chunk_due_at(), braked_until(now)}) {
     if (due > now) deadline = std::min(deadline, due);
   }
   deadline = std::min({deadline, go_by_, starvation_at, fsm_.poll(now)});
@@ -223,39 +222,34 @@ bool Replica::has_own_work(Time now, bool with_allowance) const {
 }
 
 bool Replica::has_work(Time now) const {
-  return follower_.work_due_at() <= now || holding_.upload_due_at() <= now ||
-         has_own_work(now, !is_recovering());
+  return is_behind() || holds_up_handover() || has_own_work(now, !is_recovering());
 }
 
 bool Replica::wants_allowance(Time now) const { return is_recovering() && has_own_work(now, true); }
 
 bool Replica::has_chunk_due(Time now) const {
-  return holding_.upload_due_at() <= now || (sandbox() == nullptr && follower_.work_due_at() <= now);
+  return holding_.upload_due_at() <= now || follower_.chunk_due_at() <= now;
 }
 
+void Replica::copy_chunk(Time now) {
+  holding_.upload(now);
+  if (follower_.chunk_due_at() <= now) follower_.add_chunk(now);
+  // On a host that is short of CPU, turns are far apart, and the brake would add its wait to theirs.
+  if (now >= worked_at_ + kLongestBrake && has_own_work(now, !is_recovering()))
+    run_sandbox(now, is_recovering() ? 0 : kNoLimit);
+}
+
+// If the routes change faster than they are copied, a chunk takes replay's turn too. The owner's ACKs then
+// wait, which is the very brake that its peers need.
 uint32_t Replica::work(Time now, uint32_t allowance) {
-  const bool upload_due = allowance == 0 && holding_.upload_due_at() <= now;
   if (!is_recovering()) allowance = kNoLimit;
-  if (!upload_due || upload_may_wait(now)) {
-    if (has_own_work(now, allowance > 0)) return run_sandbox(now, allowance);
-    if (follower_.work_due_at() <= now) {
-      if (const auto marker = follower_.work(now)) fsm_.on_caught_up(*marker);
-      return 0;
-    }
+  if (has_own_work(now, allowance > 0)) return run_sandbox(now, allowance);
+  if (holding_.has_urgent_upload(now) && !holds_up_handover()) {
+    holding_.upload(now);
+  } else if (const auto marker = follower_.work(now)) {
+    fsm_.on_caught_up(*marker);
   }
-  if (upload_due) holding_.upload(now);
-  slices_since_upload_ = 0;
-  // On a host that is short of CPU, turns are far apart and a chunk is due at every one.
-  const bool has_waited = now >= worked_at_ + kLongestBrake;
-  return has_waited && has_own_work(now, allowance > 0) ? run_sandbox(now, allowance) : 0;
-}
-
-// Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work than
-// a batch of the journal, and a follower that falls behind holds up its owner's routing. So many batches go
-// to a chunk, unless the routes change faster than they are copied: then that is the very brake that they
-// need.
-bool Replica::upload_may_wait(Time now) {
-  return !holding_.has_urgent_upload(now) && ++slices_since_upload_ <= (is_behind() ? kBatchesPerChunk : 1);
+  return 0;
 }
 
 uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
@@ -338,6 +332,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   const sandbox::Summary summary = sandbox()->summary();
   report.set_revision_in_effect(raw(outbox_.revision_sent(summary.revision)));
   report.set_routes(summary.routes);
+  report.set_cpu_us_per_s(cpu_meter_.per_s(now, cpu_time_ / 1us));
   report.set_memory_bytes(summary.memory_bytes + holding_.journal().bytes());
   report.set_sessions(summary.sessions);
   report.set_established(summary.established);

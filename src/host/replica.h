@@ -63,6 +63,10 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool holds_up_handover() const { return follower_.has_marker(); }
   [[nodiscard]] bool wants_allowance(Time now) const;
   uint32_t work(Time now, uint32_t allowance);
+  void copy_chunk(Time now);
+
+  // The host has spent that on it, other than on a copy. The leader places it by the rate.
+  void charge(Duration time) { cpu_time_ += time; }
 
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
   [[nodiscard]] wire::SwitchMtus switch_mtus() const { return outbox_.switch_mtus(); }
@@ -143,7 +147,6 @@ class Replica final : public ownership::ReplicaControl {
     return feed_.is_crowded(now) && brake_.may_wait(now);
   }
   Time mind_brake(Time now);
-  bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
   void apply_config(Time now);
@@ -190,10 +193,11 @@ class Replica final : public ownership::ReplicaControl {
   Time go_by_ = kNever;
   bool shut_down_ = false;
   bool has_worked_ = false;  // since the last batch
-  uint32_t slices_since_upload_ = 0;
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner
   node::RateMeter meter_;
+  Duration cpu_time_{};
+  node::RateMeter cpu_meter_;
   News reported_;
 };
 

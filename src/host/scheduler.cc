@@ -12,11 +12,15 @@ constexpr Duration kShortestSlice = 1us;  // so that queues take turns by a cloc
 
 void Scheduler::add(CustomerId customer, Work work, bool is_border) {
   Account& account = accounts_[customer];
-  if (account.queued && *account.queued <= work) return;
-  dequeue(customer, account);
-  account.queued = work;
-  account.is_border |= is_border;
-  if (account.hurried) return hurried_.push_back(customer);
+  if (work == Work::copy ? account.is_queued_to_copy : account.queued && *account.queued <= work) return;
+  if (!account.queued && !account.is_queued_to_copy) account.is_border |= is_border;
+  if (work == Work::copy) {
+    account.is_queued_to_copy = true;
+  } else {
+    dequeue(customer, account);
+    account.queued = work;
+    if (account.hurried) return hurried_.push_back(customer);
+  }
   Queue& queue = queue_of(account, work);
   queue.virtual_time = std::max(queue.virtual_time, virtual_time_);  // an idle queue saves up nothing
   queue.customers.push_back(customer);
@@ -66,7 +70,13 @@ std::optional<CustomerId> Scheduler::next(Time now) {
   if (chosen == queue.end()) chosen = queue.begin();
   const CustomerId customer = *chosen;
   queue.erase(chosen);
-  accounts_.at(customer).queued.reset();
+  Account& account = accounts_.at(customer);
+  is_turn_of_copy_ = chosen_ == &queue_of(account, Work::copy);
+  if (is_turn_of_copy_) {
+    account.is_queued_to_copy = false;
+  } else {
+    account.queued.reset();
+  }
   return customer;
 }
 
@@ -81,7 +91,8 @@ void Scheduler::charge(Time now, CustomerId customer, Duration used, uint8_t lim
 }
 
 void Scheduler::forget(CustomerId customer) {
-  dequeue(customer, accounts_[customer]);
+  for (Queue& queue : queues_) std::erase(queue.customers, customer);
+  std::erase(hurried_, customer);
   accounts_.erase(customer);
 }
 

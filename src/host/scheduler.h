@@ -25,7 +25,8 @@ class Scheduler {
  public:
   enum class Work : uint8_t { replay, copy, routing };
 
-  // A customer waits in one queue, for the earliest listed kind of work that it has.
+  // A customer waits in the queue for copies apart from any other, so that a busy sandbox is copied as fast
+  // as an idle one. Of the others it waits in the earliest listed for which it has work.
   void add(CustomerId customer, Work work = Work::routing, bool is_border = false);
 
   // It goes first, as its packets are being held. Those that do not catch up get half the time at most.
@@ -34,6 +35,7 @@ class Scheduler {
 
   // Takes it off the queue. One that is over its CPU limit waits while any other is not.
   std::optional<CustomerId> next(Time now);
+  [[nodiscard]] bool is_turn_of_copy() const { return is_turn_of_copy_; }  // what next() has taken it for
   void charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
 
   void forget(CustomerId customer);
@@ -43,6 +45,7 @@ class Scheduler {
   struct Account {
     TokenBucket cpu;
     std::optional<Work> queued;
+    bool is_queued_to_copy = false;
     bool hurried = false;
     bool is_border = false;
   };
@@ -64,6 +67,7 @@ class Scheduler {
   std::deque<CustomerId> hurried_;
   Duration lead_{};          // how much more time the hurried have had than those who wait in the queues
   Queue* chosen_ = nullptr;  // null for the hurried
+  bool is_turn_of_copy_ = false;
   absl::flat_hash_map<CustomerId, Account> accounts_;
 };
 

@@ -4,14 +4,8 @@ namespace perch::host {
 namespace {
 
 constexpr size_t kChunkBytes = 16 << 10;
-constexpr int kWindowChunks = 8;
 constexpr Duration kLongestTrust = 1s;
 constexpr Duration kLosingAfter = 3s;
-
-// `idle` is how many of the window's chunks are not on their way.
-size_t bytes_in_flight(size_t idle) {
-  return (kWindowChunks - std::min<size_t>(idle, kWindowChunks)) * kChunkBytes;
-}
 
 }  // namespace
 
@@ -19,23 +13,28 @@ Upload::Upload(runtime::StreamId stream, const Fetch& first, sandbox::Sandbox& s
     : stream_(stream),
       request_(first.request),
       sender_(source.start_copy().release(), Scrap{&host.scrapyard}),
-      share_(host.uploads) {}
+      share_(host.uploads.share()) {}
 
 void Upload::Scrap::operator()(sandbox::CopySender* sender) const {
   std::unique_ptr<sandbox::CopySender> owned(sender);
   if (!owned->dismantle()) scrapyard->add(std::move(owned));
 }
 
-bool Upload::is_within_share() const { return share_.has_room(bytes_in_flight(credits_)); }
-
 Time Upload::due_at() const {
-  if (credits_ <= 0) return kNever;
-  return is_within_share() ? Time{} : paced_until_;
+  return bytes_in_flight_ < window_bytes_ && in_flight_.size() < window_chunks_ ? paced_until_ : kNever;
 }
 
-// A receiver that crawls or has stopped may not set the pace of routing, so each fetch earns only so much.
-void Upload::on_fetch(Time now, const Surroundings& host) {
-  ++credits_;
+void Upload::on_fetch(Time now, const Fetch& fetch, Surroundings& host) {
+  size_t added = 0;
+  if (++fetches_ > kOpeningFetches && !in_flight_.empty()) {
+    added = in_flight_.front();
+    in_flight_.pop_front();
+    bytes_in_flight_ -= added;
+  }
+  const bool has_window = fetch.window_bytes != 0 && !host.uploads.has_limit();
+  window_bytes_ = std::min(host.uploads.on_moved(now, added), has_window ? fetch.window_bytes : SIZE_MAX);
+  window_chunks_ = has_window ? SIZE_MAX : kOpeningFetches;
+  // A receiver that crawls or has stopped may not set the pace of routing, so each fetch earns only so much.
   trusted_until_ =
       std::min(std::max(trusted_until_, now) + host.uploads.time_to_crawl(kChunkBytes), now + kLongestTrust);
 }
@@ -48,13 +47,13 @@ bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surrou
     return true;
   }
   if (!sender_->has_snapshot()) snapshot_at_ = position;
-  // The pace bounds a copy's progress. If it also bounded what is sent again, heavy churn could use it all
-  // up.
-  const bool is_paced = !is_outpaced() && !is_within_share();
+  // An operator's limit bounds a copy's progress. If it also bounded what is sent again, heavy churn could
+  // use it all up.
+  const bool is_paced = !is_outpaced();
   const auto [bytes, last] = sender_->next(now, kChunkBytes, host.format);
   host.channels.send(stream_,
                      {customer, Chunk{request_, last ? std::optional(snapshot_at_) : std::nullopt, bytes}});
-  --credits_;
+  bytes_in_flight_ += in_flight_.emplace_back(bytes.size());
   if (kept_up_at_ == kNever || !is_outpaced()) kept_up_at_ = now;
   if (is_paced) paced_until_ = host.uploads.after(now, bytes.size());
   return last;
@@ -65,9 +64,7 @@ Download::Download(CustomerId customer, const ownership::Process& source, Surrou
       host_(host),
       stream_(host.channels.open(source, Lane::copy)),
       request_(host.next_request()) {
-  for (int i = 0; i < kWindowChunks; ++i)
-    host.channels.send(stream_,
-                       {customer, Fetch{.request = request_, .first = i == 0, .takes_slices = true}});
+  for (size_t i = 0; i < kOpeningFetches; ++i) fetch(host.network.now(), 0, i == 0);
 }
 
 Download::~Download() {
@@ -75,15 +72,13 @@ Download::~Download() {
   host_.scrapyard.add(std::move(receiver_));
 }
 
-bool Download::is_within_share() const { return share_.has_room(bytes_in_flight(chunks_.size())); }
-
-Time Download::due_at() const {
-  if (chunks_.empty()) return kNever;
-  return is_within_share() ? Time{} : paced_until_;
+// Under an operator's limit a whole window could take longer to add than the source keeps its journal.
+void Download::fetch(Time now, size_t bytes_added, bool is_first) {
+  const size_t window = host_.downloads.has_limit() ? 0 : host_.downloads.on_moved(now, bytes_added);
+  host_.channels.send(stream_, {customer_, Fetch{request_, is_first, /*takes_slices=*/true, window}});
 }
 
 Result<Download::Built> Download::add_chunk(Time now) {
-  const bool is_paced = !is_within_share();
   const Queued chunk = std::move(chunks_.front());
   chunks_.pop_front();
   auto sandbox = receiver_->add(now, chunk.bytes, host_.spoken);
@@ -91,8 +86,8 @@ Result<Download::Built> Download::add_chunk(Time now) {
   if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
 
   // A larger chunk holds TCP buffers, which the brake has filled, and is no more work. Its source paces it.
-  if (is_paced) paced_until_ = host_.downloads.after(now, std::min(chunk.bytes.size(), kChunkBytes));
-  if (!chunk.last) host_.channels.send(stream_, {customer_, Fetch{request_}});
+  paced_until_ = host_.downloads.after(now, std::min(chunk.bytes.size(), kChunkBytes));
+  if (!chunk.last) fetch(now, chunk.bytes.size());
   return Built{*std::move(sandbox), chunk.last.value_or(Position{})};
 }
 

@@ -16,7 +16,7 @@ class Upload {
   [[nodiscard]] runtime::StreamId stream() const { return stream_; }
   [[nodiscard]] Request request() const { return request_; }
 
-  void on_fetch(Time now, const Surroundings& host);
+  void on_fetch(Time now, const Fetch& fetch, Surroundings& host);
   [[nodiscard]] Time due_at() const;
   [[nodiscard]] bool has_snapshot() const { return sender_->has_snapshot(); }
   [[nodiscard]] bool is_outpaced() const { return sender_->is_outpaced(); }
@@ -37,14 +37,16 @@ class Upload {
     void operator()(sandbox::CopySender* sender) const;
   };
 
-  [[nodiscard]] bool is_within_share() const;
-
   runtime::StreamId stream_;
   Request request_;
   std::unique_ptr<sandbox::CopySender, Scrap> sender_;
   Position snapshot_at_;
   Pacer::Share share_;
-  int credits_ = 0;
+  size_t fetches_ = 0;
+  std::deque<size_t> in_flight_;  // the size of each chunk that the receiver has yet to add
+  size_t bytes_in_flight_ = 0;
+  size_t window_bytes_ = 0;
+  size_t window_chunks_ = 0;
   Time trusted_until_{};  // not to crawl
   Time kept_up_at_ = kNever;
   Time paced_until_{};
@@ -60,7 +62,7 @@ class Download {
   [[nodiscard]] Request request() const { return request_; }
 
   void on_chunk(const Chunk& chunk) { chunks_.push_back({chunk.last, copy_of(chunk.bytes)}); }
-  [[nodiscard]] Time due_at() const;
+  [[nodiscard]] Time due_at() const { return chunks_.empty() ? kNever : paced_until_; }
 
   struct Built {
     std::unique_ptr<sandbox::Sandbox> sandbox;  // null until the copy is whole
@@ -74,11 +76,11 @@ class Download {
     Buffer bytes;
   };
 
-  [[nodiscard]] bool is_within_share() const;
+  void fetch(Time now, size_t bytes_added, bool is_first = false);
 
   CustomerId customer_;
   Surroundings& host_;
-  Pacer::Share share_{host_.downloads};
+  Pacer::Share share_ = host_.downloads.share();
   runtime::StreamId stream_;
   Request request_;
   std::unique_ptr<sandbox::CopyReceiver> receiver_ = std::make_unique<sandbox::CopyReceiver>();

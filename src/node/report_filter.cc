@@ -7,6 +7,7 @@ constexpr uint32_t kSmallChangesPerRound = 128;
 
 // A change is large if it is more than an eighth, and than these.
 constexpr uint64_t kFewPacketsPerS = 100;
+constexpr uint64_t kFewCpuUsPerS = 5'000;
 constexpr uint64_t kFewBytes = 64 << 10;
 
 bool is_large_change(uint64_t before, uint64_t now, uint64_t few) {
@@ -17,10 +18,11 @@ bool is_large_change(uint64_t before, uint64_t now, uint64_t few) {
 }  // namespace
 
 ReportFilter::Figures ReportFilter::exchange_figures(proto::ReplicaReport& entry, const Figures& figures) {
-  const Figures before{entry.packets_per_s(), entry.routes(), entry.memory_bytes()};
+  const Figures before{entry.packets_per_s(), entry.routes(), entry.memory_bytes(), entry.cpu_us_per_s()};
   entry.set_packets_per_s(figures.packets_per_s);
   entry.set_routes(figures.routes);
   entry.set_memory_bytes(figures.memory_bytes);
+  entry.set_cpu_us_per_s(figures.cpu_us_per_s);
   return before;
 }
 
@@ -52,6 +54,7 @@ void ReportFilter::filter(google::protobuf::RepeatedPtrField<Entry>& entries, pr
     const bool is_due = figures.routes != sent.figures.routes ||
                         is_large_change(sent.figures.packets_per_s, figures.packets_per_s, kFewPacketsPerS) ||
                         is_large_change(sent.figures.memory_bytes, figures.memory_bytes, kFewBytes) ||
+                        is_large_change(sent.figures.cpu_us_per_s, figures.cpu_us_per_s, kFewCpuUsPerS) ||
                         (static_cast<uint32_t>(i) + round_) % rounds_per_turn == 0;
     if (!is_due || figures == sent.figures) continue;
     sent.figures = figures;
@@ -60,6 +63,7 @@ void ReportFilter::filter(google::protobuf::RepeatedPtrField<Entry>& entries, pr
     brief.set_packets_per_s(figures.packets_per_s);
     brief.set_routes(figures.routes);
     brief.set_memory_bytes(figures.memory_bytes);
+    brief.set_cpu_us_per_s(figures.cpu_us_per_s);
   }
   entries.DeleteSubrange(kept, entries.size() - kept);
 }

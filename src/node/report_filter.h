@@ -2,9 +2,9 @@
 
 // Leaves out of a node's reports what the leader already has, so that its work follows what has changed.
 //
-// An entry is sent whole if anything but its figures has changed. The packet rate and the memory of a busy
-// customer never stand still: a large change of them is sent at once, and a small one when its turn comes.
-// See journal/a-leader-that-follows-changes.md.
+// An entry is sent whole if anything but its figures has changed. The packet rate, CPU time and memory of a
+// busy customer never stand still: a large change of them is sent at once, and a small one when its turn
+// comes. See journal/a-leader-that-follows-changes.md.
 
 #include <absl/container/flat_hash_map.h>
 
@@ -24,6 +24,7 @@ class ReportFilter {
     uint32_t packets_per_s = 0;
     uint64_t routes = 0;
     uint64_t memory_bytes = 0;
+    uint32_t cpu_us_per_s = 0;
 
     bool operator==(const Figures&) const = default;
   };

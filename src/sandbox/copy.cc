@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kHeaderBytes = 8;
 constexpr size_t kAttachedBytesInAChunk = 128 << 10;  // they are only copied, so a chunk takes more
+constexpr size_t kFramingBytes = 8;                   // at most, around each part of a chunk
 constexpr Cost kSlicedByteCost = 30;
 
 using Bulk = border::Border::Bulk;
@@ -44,8 +45,10 @@ struct CopySender::State {
   bool send_snapshot(Buffer& chunk) {
     Attachments& left = snapshot->attachments;
     size_t count = 0;
-    for (size_t bytes = 0; count < left.size() && bytes < kAttachedBytesInAChunk;)
-      bytes += left[count++].bytes().size();
+    size_t bytes = 0;
+    while (count < left.size() && bytes < kAttachedBytesInAChunk) bytes += left[count++].bytes().size();
+    const size_t state_bytes = count == left.size() ? snapshot->state.size() : 0;
+    chunk.reserve(chunk.size() + bytes + state_bytes + kFramingBytes * (count + 4));
     Saver out(chunk);
     out(count);
     for (; count > 0; --count, left.pop_front()) out(left.front().bytes());

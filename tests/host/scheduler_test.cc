@@ -46,6 +46,24 @@ TEST(Scheduler, GivesABorderAsMuchTimeAsAllTheCustomersTogether) {
   }
 }
 
+TEST(Scheduler, GivesTheCopyOfASandboxThatIsNeverIdleItsShare) {
+  using enum Scheduler::Work;
+  for (const auto& [work, share] : {std::pair(replay, 0.25), std::pair(routing, 0.5)}) {
+    Scheduler scheduler;
+    Duration copied{};
+    for (Time now{1h}; now < Time{1h} + 1s; now += kSlice) {
+      scheduler.add(kGreedy, work);
+      scheduler.add(kGreedy, copy);
+      ASSERT_EQ(scheduler.next(now), kGreedy);
+      if (scheduler.is_turn_of_copy()) copied += kSlice;
+      scheduler.charge(now + kSlice, kGreedy, kSlice, 100);
+    }
+    EXPECT_NEAR(to_seconds(copied), share, 0.01);
+    scheduler.forget(kGreedy);
+    EXPECT_TRUE(scheduler.empty());
+  }
+}
+
 TEST(Scheduler, GivesAHandoverAllTheTimeThatItMayTake) {
   Scheduler scheduler;
   scheduler.add(kOther);

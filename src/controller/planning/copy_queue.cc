@@ -15,6 +15,7 @@ struct Waiting {
   int64_t bytes = 0;
   CustomerId id{};
   Seat seat{};
+  bool is_border = false;  // its copy is the longest by far, so it has a lane of its own and begins at once
 
   auto operator<=>(const Waiting&) const = default;
 };
@@ -29,7 +30,7 @@ class Lanes {
   }
 
   int& used(const Process& node, Way way, const Waiting& move) {
-    return used_[{node.incarnation, way, is_large(move)}];
+    return used_[{node.incarnation, way, is_large(move), move.is_border}];
   }
 
   void occupy(const Move& move, const Waiting& as) {
@@ -40,18 +41,23 @@ class Lanes {
  private:
   static bool is_large(const Waiting& move) { return move.seat != Seat::gate && move.bytes >= kLargeBytes; }
 
-  std::map<std::tuple<Incarnation, Way, bool>, int> used_;
+  std::map<std::tuple<Incarnation, Way, bool, bool>, int> used_;
 };
 
-// The shadow, to spare the owner, unless its lane is full. Between builds only the owner will do.
+// The shadow, to spare the owner, unless its lane is full. A border's two copies come one from each, or they
+// would take twice as long. Between builds only the owner will do.
 const Process* choose_source(const Cell& cell, const Customer& customer, const Waiting& move, Lanes& lanes) {
   const auto has_room = [&](const Process& host) { return lanes.has_room(host, Lanes::Way::out, move); };
   const Process* shadow = customer.standing_shadow();
   const auto has_owners_build = [&](const Process& host) {
     return cell.fleet.share_a_build(host, *customer.serving());
   };
+  const auto borders_from = [&](const Process& host) {
+    return move.is_border ? lanes.used(host, Lanes::Way::out, move) : 0;
+  };
   if (shadow && customer.in_step(*shadow) && cell.fleet.up(*shadow) && has_room(*shadow) &&
-      has_owners_build(*shadow) && has_owners_build(customer.move(move.seat)->to)) {
+      borders_from(*shadow) <= borders_from(*customer.serving()) && has_owners_build(*shadow) &&
+      has_owners_build(customer.move(move.seat)->to)) {
     return shadow;
   }
   return has_room(*customer.serving()) ? customer.serving() : nullptr;
@@ -102,7 +108,8 @@ void admit_moves(Cell& cell) {
     if (customer.stuck_since && !customer.obstacle.empty()) continue;
     const Process* shadow = customer.standing_shadow();
     for (const auto& [seat, move] : customer.moves) {
-      const Waiting waiting{shadow && customer.in_step(*shadow), customer.footprint(), id, seat};
+      const Waiting waiting{shadow && customer.in_step(*shadow), customer.footprint(), id, seat,
+                            customer.is_border()};
       if (move.phase == Phase::queued) {
         if (!customer.stuck_since || customer.relieved) queue.push_back(waiting);
       } else if (seat == Seat::gate || (move.phase == Phase::copying && !customer.in_step(move.to))) {

@@ -136,6 +136,7 @@ class Intake {
       link.replica->set_packets_per_s(figures.packets_per_s());
       link.replica->set_routes(figures.routes());
       link.replica->set_memory_bytes(figures.memory_bytes());
+      link.replica->set_cpu_us_per_s(figures.cpu_us_per_s());
     }
     measure_traffic(*customer, node_.heard_at);
     recharge(*customer, cell_.fleet);

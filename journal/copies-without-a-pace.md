@@ -1,0 +1,21 @@
+# Copies without a pace
+
+Topic: routes. A copy has turns of its own at both hosts, and copies share a window of what they moved in the last 7 ms, with no fixed pace.
+
+## The problem
+
+A drain of `full-site` took 18 s, and 16 of them were only a border's two copies of 445 MB: 9 to 10 s to copy, and 8 to catch up with what happened meanwhile.
+AES-GCM allows 0.2 s and fresh pages 0.45 s. A source that had any replay to do sent one chunk for 64 batches, and beside four other copies each was held to a part of 40 MB/s.
+
+## The window
+
+| option | |
+| --- | --- |
+| No bound | A one-core machine's probes then stall for 45 to 63 ms. |
+| [512 kB, and 40 MB/s beyond that](a-faster-drain.md) | It counted each chunk as 16 kB, though a border's are 128, and 512 kB is under a millisecond of a fast link. |
+| Bound the socket's buffer, so that the kernel counts only what is in the network | The most exact, but each stream would need its part of the host's window, in the runtime and in the simulator. Argued. |
+| **What has moved in the last 7 ms, and 512 kB at least** | Chosen. By Little's law it grows until a chunk is answered after 7 ms, so it needs no base delay and no gain. |
+
+The receiver names its part of its own window in each `Fetch`, and the source keeps to the lesser. A receiver of 0.2.1 names none, and gets eight chunks as before.
+Where the round trip is over 7 ms, as with `linger_us: 8000`, copies move 512 kB in each. That is 32 MB/s at 16 ms, where they had 40.
+`tests/host/pacer_test.cc` shows a full link and a queue under 10 ms from 0.6 to 10 Gbit/s, in a model. It was not measured on one-core machines.
