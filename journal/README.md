@@ -277,7 +277,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | fixed |
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
-| KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](bug-vpn-takes-another-sites-internet-target.md) | open |
+| KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](bug-vpn-takes-another-sites-internet-target.md) | fixed |
 | KN43 | [A partner of a shared service could announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | fixed |
 | KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | open |
 | KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | open |
@@ -483,7 +483,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](bug-no-owner-and-no-withdrawal.md) | open |
 | RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
-| SX3b | [A new `vpn.import_policy` cuts off a PE that has no route at that moment](bug-new-policy-ends-a-pes-grace.md) | open |
+| SX3b | [A new `vpn.import_policy` cuts off a PE that has no route at that moment](bug-new-policy-ends-a-pes-grace.md) | fixed |
 | SX8 | [A partner with many routes lost them all for another's smaller leak](bug-partner-pays-for-a-leak.md) | fixed |
 | SX8b | [A partner loses its routes if another has all but filled a shared service's memory](bug-partner-pays-for-memory.md) | open |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
@@ -649,7 +649,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | HW1 | [Under `forwarding: host`, an owner that stalls and is replaced loses the packets that it was sent](bug-stalled-owner-loses-its-packets.md) | open |
 | I5 | [A quarantined customer's crash loop freezes its neighbours on the core](bug-crashed-solo-spins-its-deputy.md) | fixed |
 | IS1 | [Routes that were discarded as loops stayed missing once they were none](bug-discarded-loops-stay-missing.md) | fixed |
-| IS2 | [A router without route refresh does not send again the loops that a former `max_prefix` discarded](bug-loops-of-a-router-without-refresh.md) | open |
+| IS2 | [A router without route refresh does not send again the loops that a former `max_prefix` discarded](bug-loops-of-a-router-without-refresh.md) | fixed |
 | IS3 | [A PE that passed its limit while a config was worked through kept its routes](bug-leak-during-a-walk-stays.md) | fixed |
 | K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
@@ -720,8 +720,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | PX1 | [One gateway of two that answers ARP but forwards nothing, or no BGP, parts a VPN](bug-half-dead-gateway-parts-a-vpn.md) | fixed |
 | PX1b | [Flows stay on a core gateway that drops only MPLS in UDP](bug-gateway-that-drops-only-tunnels.md) | open |
-| PX1c | [Behind gateways that track connections, a little loss stalls sessions for 2 s](bug-detours-cross-stateful-gateways.md) | open |
-| PX1d | [If one gateway filters ICMP and the other drops BGP, every session to the borders is lost](bug-sessions-shun-a-gateway-that-filters-icmp.md) | open |
+| PX1c | [Behind gateways that track connections, a little loss stalls sessions for 2 s](bug-detours-cross-stateful-gateways.md) | fixed |
+| PX1d | [If one gateway filters ICMP and the other drops BGP, every session to the borders is lost](bug-sessions-shun-a-gateway-that-filters-icmp.md) | fixed |
 | PX2 | [A gateway with a smaller MTU stalls routes, and sessions to the borders reset every 9 s](bug-narrow-gateway-stalls-routes.md) | fixed |
 | PX2c | [Customers' large packets vanish at a gateway whose MTU is under `core.mtu`](bug-large-packets-vanish-at-a-narrow-gateway.md) | open |
 | PX3 | [An export policy undid graceful shutdown, and a floating route's low preference](bug-export-policy-undoes-graceful-shutdown.md) | fixed |

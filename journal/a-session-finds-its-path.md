@@ -47,7 +47,7 @@ The size in use stays in the field that 0.2.1 knows, and the search is advisory.
 | **Try the next at each timeout, and when the peer repeats itself.** | One counter in the connection. Each end mends its own direction. |
 
 The second trigger is needed because an end that only acknowledges has no timer. It also keeps two ends from changing in step for ever.
-A timeout from plain loss may move a session back to the bad gateway, which costs it a few more timeouts.
+A timeout from plain loss may move a session back to the bad gateway. That costs two more timeouts at most, as [a repeat is answered by all](bug-detours-cross-stateful-gateways.md).
 
 Data has no acknowledgements. The gate's echoes notice within a second that a gateway has stopped forwarding, but they also go missing if only UDP 3785 is dropped. So they remain a hint, and the sandbox decides by a probe of its own.
 That probe is plain ICMP, since a gate of 0.2.1 would count a tunnelled one as a drop. A gateway that drops only UDP 6635 is therefore not found.

@@ -9,6 +9,6 @@ In virtual time, a new `site.asn` did the same to a neighbour with `local_as`.
 
 **Cause.** The router was asked again only by a higher `allowas_in`, and only if the config just before had the limit.
 
-**Fix.** It is also asked when the limit goes, and when the site's AS changes. [One that cannot be asked](bug-loops-of-a-router-without-refresh.md) remains.
+**Fix.** It is also asked when the limit goes, and when the site's AS changes. [A mark in the session](bug-loops-of-a-router-without-refresh.md) has since replaced the first.
 
 **Test.** `FormerLoops` in `tests/bgp/echoes_test.cc`.

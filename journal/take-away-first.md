@@ -41,5 +41,5 @@ The walk is counted apart from other revisits (`revision_laps`), or a next hop t
 - Ahead of a sweep, a route whose attributes the revision changes is announced when the sweep comes, and not at once.
 - A ninth unfinished sweep used to wait, while the eighth went on by an earlier config's view. Our first answer withdrew what that view would send otherwise than the latest, which interrupted wanted routes.
   Now sweeps stack without a bound. Each that stays has moved, and less far than the one before, and its policy counts toward the customer's memory. Release 0.2.1 takes no customer over while a peer has more than eight.
-- The last route of a PE is not kept, so a new `vpn.import_policy` [revokes every PE that has none](bug-new-policy-ends-a-pes-grace.md).
+- A PE that has no route is judged by [the last one that it had](bug-new-policy-ends-a-pes-grace.md), which is kept for its grace.
 - A handover to or from 0.2.1 in the middle of a walk forgets what was dark.

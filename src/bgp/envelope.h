@@ -22,6 +22,7 @@ class SegmentSink {
  public:
   virtual ~SegmentSink() = default;
   virtual MutableBytes add_segment(const Envelope& envelope, size_t size) = 0;
+  [[nodiscard]] virtual size_t ways(Vni /*circuit*/, const IpAddress& /*remote*/) const { return 1; }
 };
 
 class CircuitSink final : public tcp::SegmentSink {
@@ -34,6 +35,9 @@ class CircuitSink final : public tcp::SegmentSink {
         {.circuit = circuit_, .local = tuple.local, .remote = tuple.remote, .detours = detours_}, size);
   }
   void set_detours(uint8_t count) override { detours_ = count; }
+  [[nodiscard]] size_t ways(const tcp::Tuple& tuple) const override {
+    return out_.ways(circuit_, tuple.remote);
+  }
 
   [[nodiscard]] Cost cost() const { return cost_; }
 

@@ -55,13 +55,12 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
     refused_next_hop_ |= was_multihop && !is_multihop && received_routes(context.table) > 0;
     renumber(context);
   }
-  // Some of the loops that were discarded may be none now. Without the limit, no later config knows of them.
-  if (const Channel* channel = session_.established(); channel != nullptr && before.neighbour().max_prefix) {
-    const bool admits_more = config.neighbour().allowas_in > before.neighbour().allowas_in ||
-                             config.router().site.asn != before.router().site.asn;
-    if (admits_more || (!config.neighbour().max_prefix && channel->received().route_refresh))
-      ask_for_routes_again(context);
-  }
+  // Some of the loops that were discarded may be none now.
+  may_lack_loops_ |= before.neighbour().max_prefix.has_value();
+  const bool admits_more = config.neighbour().allowas_in > before.neighbour().allowas_in ||
+                           config.router().site.asn != before.router().site.asn;
+  if (admits_more && session_.established() != nullptr && std::exchange(may_lack_loops_, false))
+    ask_for_routes_again(context);
   enforce_max_prefix(context);
   update_export(context, before);
 }
@@ -285,6 +284,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   set_bfd_down_in_restart(context, false);
   owes_end_of_rib_ = true;
   refused_next_hop_ = false;
+  may_lack_loops_ = false;
   relayed_until_ = kNever;
   relayed_pes_ = {};
   if (aged_pes_) {

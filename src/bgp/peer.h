@@ -160,7 +160,7 @@ class Peer {
             refreshes_, exporting_, owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_,
             overstepped_, has_sent_table_, told_);
     archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
-    archive.advisory(aged_pes_.pointer());
+    archive.advisory(aged_pes_.pointer(), may_lack_loops_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -233,6 +233,7 @@ class Peer {
   bool view_changed_ = false;
   bool bfd_down_in_restart_ = false;  // until the next OPEN says whether the peer kept forwarding
   bool refused_next_hop_ = false;     // in this session
+  bool may_lack_loops_ = false;       // an earlier config of this session had a `max_prefix`
   bool overstepped_ = false;
   bool has_sent_table_ = false;  // since our restart
   bool told_ = false;            // it has acknowledged an End-of-RIB since our restart

@@ -136,7 +136,8 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
     return {.policy = vpn_policy(table, vpn.import_policy),
             .targets = imported_targets(router()),
             .tenancy = routing::Shared(routing::Tenancy::of(router().customer)),
-            .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt};
+            .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt,
+            .public_routes = {router().customer.internet != config::Internet::gateway}};
   }
   const config::Neighbour neighbour = this->neighbour();
   routing::ImportRules rules{.policy = table.policy(neighbour.import_policy),

@@ -235,12 +235,12 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
                    .tenant_mark = marks.tenant_mark};
   via.next_hop.is_internet = marks.next_hop.is_internet;
   if (session_.settings().multihop != 0) via.indirect = next_hop;
-  const bool is_kept = !context.table.discards(id_, via, update.attributes);
-  if (is_kept && next_hop && context.budget.backbone_routes == BackboneRoutes::by_pe && is_reflector())
-    context.last_pe = next_hop->v4();
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
+    const bool is_kept = !context.table.discards(id_, via, update.attributes);
+    if (is_kept && next_hop && context.budget.backbone_routes == BackboneRoutes::by_pe && is_reflector())
+      context.last_pe = next_hop->v4();
     if (is_reflector()) via.unusable = why_unusable(update, tag, next_hop.has_value());
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       routing::Table& table = context.table;

@@ -6,6 +6,7 @@
 // their session depends on no link inside the site, and is up exactly while the backbone can reach the
 // sandbox. See journal/borders-in-a-site.md.
 
+#include "forwarding/detour.h"
 #include "forwarding/neighbours.h"
 
 namespace perch::forwarding {
@@ -26,6 +27,6 @@ inline bool ends_at_border(const config::Router& router, const IpAddress& remote
 
 // Who on the core circuit is handed the packets of such a session.
 IpAddress next_hop_of_border_session(const Interfaces& interfaces, const Neighbours& neighbours,
-                                     const IpAddress& remote, uint8_t detours = 0);
+                                     const IpAddress& remote, Detour detour = {});
 
 }  // namespace perch::forwarding

@@ -2,6 +2,7 @@
 
 // How a packet leaves, once its route is known.
 
+#include "forwarding/detour.h"
 #include "forwarding/meters.h"
 #include "forwarding/neighbours.h"
 #include "forwarding/tunnel_filter.h"
@@ -36,9 +37,10 @@ struct Exit {
 // Maps 32 bits of a hash onto [0, n).
 inline size_t pick(uint32_t hash, size_t n) { return hash * uint64_t{n} >> 32; }
 
-// The gateway of this flow, or the one that is `detours` further on, unless that fails and another does not.
+// The gateway of this flow, or the one to which `detour` leads from there, unless that fails and another does
+// not.
 Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neighbours, uint32_t flow,
-                           uint8_t detours = 0);
+                           Detour detour = {});
 
 // Who on the core circuit is handed the packets for another PE.
 inline std::optional<Ipv4Address> core_neighbour(const Interfaces& interfaces, const Neighbours& neighbours,

@@ -329,7 +329,7 @@ void Links::send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::F
   // Through a gateway, it follows the way that BGP has found.
   const uint8_t detours = on->core ? listener.bgp_with(to).detours : 0;
   const auto hop = peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address)
-                                           : hop_to_peer(*on, to.address, listener, detours);
+                                           : hop_to_peer(*on, to.address, listener, {detours, false});
   const auto source = multihop != nullptr ? multihop->local : on->address_toward(to.address);
   if (hop && source) wire::add_bfd_frame(out, *hop, *source, to.address, packet, port_of(peer));
 }
@@ -347,7 +347,7 @@ uint16_t Links::bfd_port(const routing::Adjacency& neighbour) const {
 }
 
 std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer,
-                                            const LinkListener& listener, uint8_t detours) const {
+                                            const LinkListener& listener, Detour detour) const {
   if (as_multihop(*interfaces_, {on.vni, peer}) != nullptr) {
     const auto first = listener.first_hop_to(peer);
     const Interface* exit = first ? interfaces_->find(first->circuit) : nullptr;
@@ -355,7 +355,14 @@ std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress
   }
   const bool may_be_routed = on.core && ends_at_border(interfaces_->config().outline(), peer);
   return neighbours_.hop_to(
-      on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer, detours) : peer);
+      on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer, detour) : peer);
+}
+
+size_t Links::ways_to_peer(const Interface& on, const IpAddress& peer) const {
+  const config::Router& router = interfaces_->config().outline();
+  const bool is_routed = on.core && ends_at_border(router, peer) &&
+                         next_hop_of_border_session(*interfaces_, neighbours_, peer) != peer;
+  return is_routed ? std::max<size_t>(router.site.core.gateways.size(), 1) : 1;
 }
 
 Time Links::next_deadline() const {

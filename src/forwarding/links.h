@@ -5,6 +5,7 @@
 
 #include "fib/update.h"
 #include "forwarding/bfd_session.h"
+#include "forwarding/detour.h"
 #include "forwarding/doubted_pes.h"
 #include "forwarding/gateway_probes.h"
 #include "forwarding/neighbours.h"
@@ -116,7 +117,8 @@ class Links {
   [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.
   [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer,
-                                                     const LinkListener& listener, uint8_t detours = 0) const;
+                                                     const LinkListener& listener, Detour detour = {}) const;
+  [[nodiscard]] size_t ways_to_peer(const Interface& on, const IpAddress& peer) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }

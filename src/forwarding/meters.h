@@ -32,7 +32,7 @@ struct CircuitMeters {
 struct Meters {
   void count_drop(Vni circuit, Drop reason, wire::FrameSink& gate) {
     ++drops[reason];
-    gate.add_verdict(circuit, static_cast<wire::Verdict>(reason), std::nullopt);
+    gate.add_verdict(circuit, static_cast<wire::Verdict>(reason));
   }
 
   std::vector<CircuitMeters> circuits;  // beside Interfaces::all()

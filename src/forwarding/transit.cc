@@ -80,7 +80,7 @@ Passage::Outcome Passage::send(const Exit& exit, const wire::Hop& hop, wire::IpP
   } else {
     send_in_fragments(exit, hop, packet);
   }
-  out_.add_verdict(in_->vni, wire::Verdict::forwarded, std::nullopt);
+  out_.add_verdict(in_->vni, wire::Verdict::forwarded);
   return std::nullopt;
 }
 

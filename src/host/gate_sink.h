@@ -26,7 +26,7 @@ class GateSink final : public wire::FrameSink {
     return gate_->switch_mtus().toward(its_switch, customer_);
   }
 
-  void add_verdict(Vni circuit, wire::Verdict verdict, std::optional<wire::Original> /*original*/) override {
+  void add_verdict(Vni circuit, wire::Verdict verdict) override {
     Writer(add(wire::RecordKind::verdict, {circuit}, sizeof verdict)).u8(raw(verdict));
   }
 

@@ -48,8 +48,7 @@ class HeadAnswerer {
       return out.extend(size);
     }
 
-    void add_verdict(Vni circuit, wire::Verdict verdict,
-                     std::optional<wire::Original> /*original*/) override {
+    void add_verdict(Vni circuit, wire::Verdict verdict) override {
       has_answered_ = true;
       Writer out(gate_.add(wire::RecordKind::verdict, {circuit}, sizeof verdict + sizeof ticket_));
       out.u8(raw(verdict));

@@ -1,6 +1,20 @@
 #include "routing/import_rules.h"
 
+#include "config/internet.h"
+
 namespace perch::routing {
+namespace {
+
+// Whether a sandbox has announced it on account of its `internet`.
+bool is_public(const Via& via) {
+  const std::string& tenant = via.tenant_mark->tenant;
+  if (!via.is_sandbox || !(tenant.empty() || tenant == TenantMark::kAnyTenant)) return false;
+  const Ipv4Address pe = via.next_hop.address.v4();
+  const config::RouteDistinguisher usual = config::public_rd({.address = pe});
+  return via.rd == usual || via.rd == config::public_rd({.address = pe, .rd = usual});
+}
+
+}  // namespace
 
 // A route with our mark has left this very table, and could only displace the one that it echoes. But an
 // aggregate may have the mark from one of its parts.
@@ -20,6 +34,7 @@ bool ImportRules::discards(const Via& via, const Attributes& attributes) const {
   if (!shed_next_hops.empty() && via.next_hop.address.family == Family::ipv4 &&
       std::ranges::binary_search(shed_next_hops, via.next_hop.address.v4()))
     return true;
+  if (public_routes.only_from_internet && !via.next_hop.is_internet && is_public(via)) return true;
   return (loop_mark.discards && is_loop(attributes)) ||
          !imports(attributes.extended_communities, *via.tenant_mark);
 }

@@ -32,6 +32,19 @@ struct LoopMark {
   }
 };
 
+// The Internet's routes name no tenant, and another site's `internet_targets` may be a VPN's in this one. So
+// only `internet` lets them in. A release that overlooks this goes by the target alone.
+struct PublicRouteRule {
+  bool only_from_internet = false;
+
+  bool operator==(const PublicRouteRule&) const = default;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive.advisory(only_from_internet);
+  }
+};
+
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
 // nothing from the peer. The exceptions are a route of another VPN or tenant, which is discarded (RFC
 // 4364, 4.3.2), and a loop from a peer whose prefixes are limited.
@@ -57,6 +70,7 @@ struct ImportRules {
   std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
   ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
   LoopMark loop_mark;
+  PublicRouteRule public_routes;
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool is_loop(const Attributes& attributes) const;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr Cost kCostToRehashASlot = 10;
 
+size_t bytes_of(const Admission& admission) {
+  constexpr size_t kNodeBytes = 128;  // roughly
+  return kNodeBytes + admission.attributes.size();
+}
+
 }  // namespace
 
 void KnownPes::set_time(Time now) {
@@ -21,7 +26,7 @@ Cost KnownPes::add(Ipv4Address address) {
   const bool grows = is_new && slots_for(size_ + 1) > slots_.size();
   if (grows) rehash(1);
   if (is_new) ++size_;
-  admissions_.erase(address);
+  if (const auto former = admissions_.extract(address)) admission_bytes_ -= bytes_of(former.mapped());
   slots_[slot_of(address)] = {address, is_leaving(address), kNever};
   return grows ? slots_.size() * kCostToRehashASlot : 0;
 }
@@ -31,7 +36,9 @@ void KnownPes::withdraw(Ipv4Address address, std::optional<Admission> admission)
   PERCH_CHECK(slot.is_used());
   slot.expiry = now_ + kGraceAfterWithdrawal;
   slot.is_leaving = true;
-  if (admission) admissions_[address] = *std::move(admission);
+  if (!admission) return;
+  const auto [kept, is_new] = admissions_.emplace(address, *std::move(admission));
+  if (is_new) admission_bytes_ += bytes_of(kept->second);
 }
 
 std::vector<Ipv4Address> KnownPes::revoke_unless(const std::function<bool(const Admission&)>& stands) {
@@ -60,8 +67,14 @@ bool KnownPes::set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6) {
   return before != std::pair(slot.is_leaving, leaving_family(address));
 }
 
+void KnownPes::count_admissions() {
+  admission_bytes_ = 0;
+  for (const auto& [address, admission] : admissions_) admission_bytes_ += bytes_of(admission);
+}
+
 void KnownPes::rehash(uint32_t more) {
   std::erase_if(admissions_, [this](const auto& each) { return !contains(now_, each.first); });
+  count_admissions();
   std::erase_if(slots_, [this](const Slot& slot) { return slot.expiry <= now_; });
   size_ = static_cast<uint32_t>(slots_.size());
   const std::vector<Slot> kept = std::exchange(slots_, std::vector<Slot>(slots_for(size_ + more)));

@@ -17,11 +17,11 @@
 
 namespace perch::routing {
 
-// Why a PE's last route was imported, so that a later config can judge the PE without it.
+// A PE's last route, so that a later config can judge the PE by it.
 struct Admission {
-  std::vector<config::ExtendedCommunity> targets;  // that the route carried
+  Prefix prefix;
+  Buffer attributes;  // packed, as they were received
   Shared<TenantMark> tenant_mark;
-  uint64_t policy = 0;  // the digest of the one that accepted it
 };
 
 class KnownPes {
@@ -46,7 +46,7 @@ class KnownPes {
   void set_time(Time now);
   // The PE has an imported route. Returns what the insertion cost.
   Cost add(Ipv4Address address);
-  // The PE's last imported route has gone. It has no admission if the config no longer accepts that route.
+  // The PE's last imported route has gone. Without an admission, the next config ends its grace.
   void withdraw(Ipv4Address address, std::optional<Admission> admission = {});
   // Ends the grace of each PE whose admission does not stand. Returns those.
   std::vector<Ipv4Address> revoke_unless(const std::function<bool(const Admission&)>& stands);
@@ -54,21 +54,19 @@ class KnownPes {
   bool set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6);
 
   [[nodiscard]] size_t allocated_bytes() const {
-    return allocated_size_of(slots_) + allocated_size_of(leaving_families_) +
-           kAdmissionBytes * admissions_.size();
+    return allocated_size_of(slots_) + allocated_size_of(leaving_families_) + admission_bytes_;
   }
 
   template <class Archive>
   void fields(Archive& a) {
     a(slots_, size_, now_, sweep_at_);
     a.advisory(leaving_families_, admissions_);
+    if constexpr (Archive::kLoading) count_admissions();
     a.require(slots_.size() == slots_for(size_) && std::ranges::count_if(slots_, &Slot::is_used) == size_);
     a.require(Time{} <= now_ && now_ < kNever - kGraceAfterWithdrawal);
   }
 
  private:
-  static constexpr size_t kAdmissionBytes = 128;  // roughly
-
   struct Slot {
     Ipv4Address address;
     bool is_leaving = true;
@@ -100,6 +98,7 @@ class KnownPes {
 
   // Without the expired entries, and with room for so many more.
   void rehash(uint32_t more);
+  void count_admissions();
 
   std::vector<Slot> slots_ = std::vector<Slot>(slots_for(0));
   uint32_t size_ = 0;
@@ -107,6 +106,7 @@ class KnownPes {
   Time sweep_at_{};
   std::vector<LeavingFamily> leaving_families_;
   std::map<Ipv4Address, Admission> admissions_;  // of PEs in their grace
+  size_t admission_bytes_ = 0;
 };
 
 }  // namespace perch::routing

@@ -10,28 +10,26 @@ const ImportRules* rules_of_backbone(const TableState& table) {
   return found != table.peers.end() ? &*found->rules : nullptr;
 }
 
+bool stands(TableState& table, const ImportRules& rules, const Admission& admission) {
+  Attributes attributes;
+  if (!PackedAttributes(admission.attributes).unpack(attributes)) return false;
+  const Policy& policy = rules.policy;
+  const Prefix& prefix = admission.prefix;
+  table.spent += policy.route_cost(admission.attributes.size()) + policy.prefix_cost();
+  return rules.imports(attributes.extended_communities, *admission.tenant_mark) &&
+         policy.accepts(policy.decide(policy.narrow(prefix.family(), attributes), prefix));
+}
+
 }  // namespace
 
-std::optional<Admission> admission_of(TableState& table, const Prefix& prefix, PathId path) {
-  const ImportRules* rules = rules_of_backbone(table);
-  if (rules == nullptr) return std::nullopt;
-  const Policy& policy = rules->policy;
-  const Attributes attributes = table.paths.received(path);
-  table.spent += policy.route_cost(table.paths.imported_weight(path)) + policy.prefix_cost();
-  if (!policy.accepts(policy.decide(policy.narrow(prefix.family(), attributes), prefix))) return std::nullopt;
-  Admission admission{.tenant_mark = table.paths.source_of(path).via.tenant_mark, .policy = policy.digest()};
-  std::ranges::copy_if(
-      attributes.extended_communities, std::back_inserter(admission.targets),
-      [&](auto each) { return rules->targets && std::ranges::count(*rules->targets, each); });
-  return admission;
+Admission admission_of(const TableState& table, const Prefix& prefix, PathId path) {
+  const Paths& paths = table.paths;
+  return {prefix, copy_of(paths[paths[path].received].bytes()), paths.source_of(path).via.tenant_mark};
 }
 
 void revoke_former_pes(TableState& table, const ImportRules& of_backbone) {
-  const auto stands = [&](const Admission& admission) {
-    return admission.policy == of_backbone.policy.digest() &&
-           of_backbone.imports(admission.targets, *admission.tenant_mark);
-  };
-  for (const Ipv4Address pe : table.known_pes.revoke_unless(stands)) {
+  const auto is_accepted = [&](const Admission& admission) { return stands(table, of_backbone, admission); };
+  for (const Ipv4Address pe : table.known_pes.revoke_unless(is_accepted)) {
     if (table.fib_log != nullptr) table.fib_log->add_pe(pe);
   }
 }

@@ -21,8 +21,8 @@ inline bool is_taking_away(const TableState& table) {
   return !table.unwritten_routes.empty() || (table.upkeep && table.revision_laps > 0);
 }
 
-// Of a path from the backbone that is leaving the table. Nothing if the present policy rejects it.
-std::optional<Admission> admission_of(TableState& table, const Prefix& prefix, PathId path);
+// Of a path from the backbone that is leaving the table.
+Admission admission_of(const TableState& table, const Prefix& prefix, PathId path);
 
 // A PE with no route keeps its grace only while the config would still import the last one that it had.
 void revoke_former_pes(TableState& table, const ImportRules& of_backbone);

@@ -303,11 +303,16 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return room;
   }
 
+  [[nodiscard]] size_t ways(Vni circuit, const IpAddress& remote) const override {
+    const forwarding::Interface* on = links_.interfaces()->find(circuit);
+    return on != nullptr ? links_.ways_to_peer(*on, remote) : 1;
+  }
+
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
   MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
     const forwarding::Interface* on = links_.interfaces()->find(envelope.circuit);
     const auto hop =
-        on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote, *this, envelope.detours);
+        on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote, *this, {envelope.detours});
     const Family family = envelope.local.family;
     const size_t frame_size = wire::kEthernetHeaderBytes + wire::ip_header_bytes(family) + size;
     Discard nowhere;

@@ -112,7 +112,7 @@ class Connection {
   void fields(Archive& a) {
     a(sender_, receiver_, md5_key_.pointer(), state_deadline_, last_challenge_, reset_due_, tuple_, mss_,
       state_, failure_, syns_sent_, acks_due_, syn_due_, scaled_);
-    a.advisory(detours_);
+    a.advisory(detours_, is_repeated_);
     a.require(state_ <= State::time_wait && failure_ <= Failure::aborted &&
               tuple_.local.family == tuple_.remote.family);
   }
@@ -160,6 +160,7 @@ class Connection {
   bool syn_due_ = false;
   bool scaled_ = false;  // both ends offered window scaling
   uint8_t detours_ = 0;
+  bool is_repeated_ = false;  // the peer has sent nothing new since it repeated itself
 };
 
 }  // namespace perch::tcp

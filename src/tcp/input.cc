@@ -37,6 +37,7 @@ Verdict Connection::on_segment(Time now, const Segment& segment) {
   }
   if (!sender_.plausible(header.ack)) return challenge(now);
   sender_.on_ack(now, segment);
+  if (segment.length() != 0) is_repeated_ = false;
   on_text(segment);
   follow_fins(now);
   return Verdict::accepted;
@@ -90,7 +91,10 @@ Verdict Connection::on_syn(Time now, const Segment& segment) {
 Verdict Connection::on_unacceptable(Time now, const Segment& segment) {
   if (segment.length() == 0 || opening()) return challenge(now);
   // The peer repeats what we have acknowledged, so it may be our way to it that fails. Once for a round.
-  if (acks_due_ == 0 && segment.header.sequence < receiver_.next()) ++detours_;
+  if (acks_due_ == 0 && segment.header.sequence < receiver_.next()) {
+    ++detours_;
+    is_repeated_ = true;
+  }
   owe_ack();
   return Verdict::unacceptable;
 }

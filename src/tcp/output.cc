@@ -42,7 +42,10 @@ void Connection::run_timers(Time now, SegmentSink& out) {
     syn_due_ = true;
     return out.set_detours(++detours_);
   }
-  if (sender_.on_timer(now)) out.set_detours(++detours_);
+  if (sender_.on_timer(now)) {
+    out.set_detours(++detours_);
+    if (detours_ % out.ways(tuple_) == 0) sender_.round_trip().back_off();  // once each way has had a try
+  }
   if (now < state_deadline_ && sender_.timeouts() < kMaxTimeouts) return;
   if (state_ != State::time_wait) send_reset(sender_.next(), out);
   end(Failure::timed_out);
@@ -71,7 +74,7 @@ void Connection::send_stream(Time now, SegmentSink& out) {
     send(tuple_, header, piece.payload, md5_key(), out);
     // Only new data is sure to be accepted with the ACK that it carries. SACKs travel in bare ACKs, so that
     // a segment is the same size each time that it is sent.
-    if (piece.fresh && !receiver_.has_holes()) acks_due_ = 0;
+    if (piece.fresh && !receiver_.has_holes() && !is_repeated_) acks_due_ = 0;
   }
   sender_.arm(now);
 }
@@ -82,7 +85,12 @@ void Connection::send_acks(SegmentSink& out) {
   for (; acks_due_ != 0; --acks_due_) {
     Header header = next_header(sender_.next());
     if (sender_.sack_permitted()) header.sacks = receiver_.sacks();
-    send(tuple_, header, {}, md5_key(), out);
+    // The answer to a repeat goes by every way, so that the peer's search for its own way depends on no guess
+    // of ours.
+    for (size_t way = is_repeated_ ? out.ways(tuple_) : 1; way-- > 0;) {
+      out.set_detours(static_cast<uint8_t>(detours_ + way));
+      send(tuple_, header, {}, md5_key(), out);
+    }
   }
 }
 

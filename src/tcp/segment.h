@@ -76,6 +76,7 @@ class SegmentSink {
   virtual MutableBytes add_segment(const Tuple& tuple, size_t size) = 0;
   // For the segments that follow. A sink that has several ways to the peer passes over this many.
   virtual void set_detours(uint8_t /*count*/) {}
+  [[nodiscard]] virtual size_t ways(const Tuple& /*tuple*/) const { return 1; }
 };
 
 // From an IP packet's addresses and payload. Nothing if it is malformed or its checksum is wrong.

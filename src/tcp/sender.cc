@@ -214,7 +214,6 @@ void Sender::time_out() {
   b.duplicate_acks = 0;
   b.probes = kTailProbes;
   congestion_window_ = mss_;
-  round_trip_.back_off();
 }
 
 void Sender::retransmit_now() {

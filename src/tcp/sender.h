@@ -45,7 +45,7 @@ class Sender {
   [[nodiscard]] bool plausible(Sequence ack) const;
   void on_ack(Time now, const Segment& segment);
 
-  // Returns whether the retransmission timer has run out.
+  // Returns whether the retransmission timer has run out. The caller backs it off.
   bool on_timer(Time now);
   [[nodiscard]] Time deadline() const { return backlog_ ? backlog_->deadline : kNever; }
   void retransmit_now();

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -104,7 +103,6 @@ TEST_F(FormerLoops, ComeBackWhenTheSiteHasAnotherAs) {
 }
 
 TEST_F(FormerLoops, ComeBackFromARouterThatCannotBeAsked) {
-  const KnownBug bug("IS2", "the route is missing");
   ce(1).open.route_refresh = false;
   discard_one();
   lift_the_limit_and_then_allow_it();

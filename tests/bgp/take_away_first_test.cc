@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "bgp/message.h"
 #include "sim.h"
 
@@ -254,12 +253,21 @@ TEST_F(FormerPartner, IsRevokedThoughItHadWithdrawnItsRoutesAndAnotherKeepsItsGr
 }
 
 TEST_F(FormerPartner, KeepsItsGraceThroughAPolicyThatWouldAcceptItsRoutes) {
-  const KnownBug bug("SX3b", "the bank is cut off");
   withdraw_all();
   config.customer.policies.push_back({"preference", {{.set = {.local_pref = 50}}}});
   config.customer.vpn.import_policy = "preference";
   reconfigure();
   EXPECT_TRUE(is_known(kBank)) << "the bank is cut off";
+}
+
+TEST_F(FormerPartner, LosesItsGraceToAPolicyThatWouldRejectItsLastRoute) {
+  withdraw_all();
+  move();
+  config.customer.policies.push_back({"banks", {{.match = {.communities = {.extended = {banks}}}}}});
+  config.customer.vpn.import_policy = "banks";
+  reconfigure();
+  EXPECT_TRUE(is_known(kBank));
+  EXPECT_FALSE(is_known(kFlorist));
 }
 
 TEST_F(FormerPartner, IsRevokedThoughItsWithdrawalOvertakesTheWalk) {

@@ -70,6 +70,23 @@ TEST_P(Gateways, OneThatDropsBgpLetsANewSandboxIn) {
   expect_new_routes_within(8s, 100);
 }
 
+TEST_P(Gateways, OneThatFiltersIcmpTakesTheSessionsWhenTheOtherDropsBgp) {
+  bool drops_bgp = false;
+  cuts = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    const MacAddress to = frame.ethernet().destination;
+    if (!packet) return false;
+    if (to == mac(GetParam())) return packet->protocol == wire::icmp_protocol(Family::ipv4);
+    return drops_bgp && to == mac(3 - GetParam()) && packet->protocol == wire::Protocol::tcp;
+  };
+  run_for(20s);
+  drops_bgp = true;
+  expect_new_routes_within(2s, 100);
+  run_for(30s);
+  expect_new_routes_within(100ms, 200);
+  EXPECT_EQ(resets(), 0);
+}
+
 TEST_P(Gateways, ThatAreAllNarrowResetNothing) {
   cuts = [](const Sent& frame) { return frame.bytes.size() > wire::kEthernetHeaderBytes + 576; };
   expect_new_routes_within(5s, 1000);

@@ -127,6 +127,19 @@ class Internet : public Sites {
   std::array<Router*, 2> gateways{};
 };
 
+TEST_F(Internet, IsNotLetIntoAVpnThatHasItsTargetsInASiteThatSellsNone) {
+  const auto before = routes_at(east);
+  const auto at_gateway = routes_at(gateways[0]);
+  east->configure_site(now, [](config::Site& site) { site.borders->internet_targets.reset(); });
+  east->configure(now, [](config::Customer& customer) {
+    for (auto* targets : {&customer.vpn.import_targets, &customer.vpn.export_targets})
+      targets->insert(targets->end(), {target(101), target(102), target(103)});
+  });
+  run_for(5s);
+  EXPECT_EQ(routes_at(east), before);
+  EXPECT_EQ(routes_at(gateways[0]), at_gateway);
+}
+
 TEST_F(Internet, EachCustomerIsSentWhatItHasBoughtAndGatewaysOnlyPublicPrefixes) {
   EXPECT_EQ(routes_at(west), 2 * kRoutes + 2 * 2);
   EXPECT_EQ(routes_at(stranger), 2 * (kTableRoutes + 2));

@@ -64,7 +64,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   void on_bfd(const routing::Adjacency& /*neighbour*/, bool /*up*/, bool /*by_packet*/) override {}
   MutableBytes add_frame(wire::Port port, size_t size) override { return sent_.add_frame(port, size); }
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return mtus_.toward(its_switch); }
-  void add_verdict(Vni circuit, wire::Verdict verdict, std::optional<wire::Original> /*original*/) override {
+  void add_verdict(Vni circuit, wire::Verdict verdict) override {
     verdict_ = verdict;
     counted_on_ = circuit;
   }

@@ -29,7 +29,6 @@ def sessions_to_borders(net):
     return [net.site.peers(customer.name)[border] for customer in net.customers for border in BORDERS.values()]
 
 
-@pytest.mark.known_bug("PX1c", "loss reset sessions")
 @pytest.mark.parametrize("tracks", [True, False], ids=["stateful", "control"])
 def test_sessions_outlast_some_loss_behind_gateways_that_track_connections(world, tracks):
     with closing(BehindBorders(world, addresses=GATEWAYS, hold_s=3)) as net:
@@ -48,7 +47,6 @@ def test_sessions_outlast_some_loss_behind_gateways_that_track_connections(world
         assert not any(each["resets"] for each in sessions_to_borders(net)), "loss reset sessions"
 
 
-@pytest.mark.known_bug("PX1d", "no session took the other gateway")
 @pytest.mark.parametrize("passes_icmp", [False, True], ids=["filters_icmp", "control"])
 def test_sessions_take_the_only_gateway_that_passes_bgp(world, passes_icmp):
     with closing(BehindBorders(world, addresses=GATEWAYS)) as net:

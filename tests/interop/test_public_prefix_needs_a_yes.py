@@ -77,13 +77,3 @@ def test_a_rollback_is_compared_too(fleet):
     fleet.fra.kill(*fleet.fra.names("controller"))
     assert "cannot be compared" in fleet.run("ams", "rollback").stderr
     assert fleet.ams.json("get", "customer", "bank")["config"]["public_prefixes"] == [FREE]
-
-
-@pytest.mark.known_bug("KN37c", "a VPN is given the Internet's target")
-def test_a_site_that_sells_no_internet_access_keeps_its_vpns_off_the_others_targets(fleet):
-    config = fleet.fra.json("get", "site")["config"]
-    with Site(fleet.file.parent, name="lon", number=3) as lon:
-        lon.apply({"site": lon.config(borders=True) | {"borders": {"peers": config["borders"]["peers"]}}})
-        florist = lon.customer("florist", 7, vpn={"import_targets": [TARGETS["defaults"]]})
-        status, _ = lon.call("POST", f"/v1/apply?ticket={lon.ticket()}", {"customers": [florist]})
-        assert status == 409, "a VPN is given the Internet's target"

@@ -110,7 +110,6 @@ struct Node {
   uint64_t table_capacity_bytes = 0;
   std::string rpki_problem;  // why no cache serves a host
   bool has_rpki_data = false;
-  std::vector<uint32_t> reserves;  // as reported
   Usage usage;
   absl::flat_hash_map<uint32_t, uint32_t>
       switches;              // of the customers whose gate it is: how many have each address
@@ -126,9 +125,6 @@ struct Node {
   proto::HostMemory memory;              // by its latest hello to this leader
   std::optional<uint64_t> memory_share;  // see memory_shares.h
 
-  [[nodiscard]] bool has_reserve_of(CustomerId id) const {
-    return std::ranges::binary_search(reserves, raw(id));
-  }
   [[nodiscard]] const std::string& name() const { return record.process.node; }
   [[nodiscard]] const Process& process() const { return record.process; }
   [[nodiscard]] Formats formats() const {

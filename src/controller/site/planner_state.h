@@ -60,13 +60,6 @@ struct Charge {
   int64_t inherited = 0;
 };
 
-// What the hosts have been told; see reserves.h.
-struct Reserve {
-  std::optional<Process> holder;
-  Epoch epoch{};
-  Time rests_until{};
-};
-
 // When the planner next looks at a customer; see planning/sweep.h.
 enum class Rest : uint8_t {
   at_rest,     // when it or one of its nodes changes
@@ -103,7 +96,6 @@ struct PlannerState {
   std::optional<Process> next_standby;  // chosen to relieve the present one
   std::string switches_gate;            // the node in whose `switches` it is counted,
   std::shared_ptr<const CustomerRecord> switches_config;  // and by which config
-  Reserve reserve;
   FailedTargets failed_targets;
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;
