@@ -149,7 +149,8 @@ Time ControllerLink::poll(Time now) {
     const bool closed = controller.stream == runtime::StreamId{};
     if (closed ? now >= controller.connect_at : is_stale(now, controller)) reconnect(now, controller);
   }
-  return tick_at_ = now + kTick;
+  // To be called a little late does not slow the ticks.
+  return tick_at_ = (now < tick_at_ + kTick / 2 ? tick_at_ : now) + kTick;
 }
 
 void ControllerLink::ask_for_relay(Time now) {

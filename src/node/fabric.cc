@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "base/random.h"
 #include "ownership/timing.h"
 
 namespace perch::node {
@@ -41,6 +42,14 @@ Fabric::~Fabric() {
 // Where datagrams are so dear that they linger for milliseconds, so are heartbeats.
 Duration Fabric::stretched(Duration time) const {
   return std::max(time, time * (3 * linger_ / 1us) / (ownership::kHeartbeat / 1us));
+}
+
+// Each process has its own phase, or all those of one machine would wake together.
+Time Fabric::next_beat(Time from) const {
+  if (from == kNever) return kNever;
+  const Duration period = heartbeat();
+  const Duration phase(mix(raw(self_)) % period.count());
+  return from + (period + phase - from.time_since_epoch() % period) % period;
 }
 
 const Watch& Fabric::link_to(const ownership::Process& peer) {
@@ -117,26 +126,28 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   header->kind == wire::BundleKind::busy ? on_busy(now, link, std::exchange(header->lease, {}).until)
                                          : count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
-  note_heard(now, link, *header);
+  const Duration waited = runtime::is_unhurried(datagram) ? network_.waited(datagram) : Duration{};
+  note_heard(now, now - std::min(waited, heartbeat()), link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
   return Bundle{&link, expired, in.rest(), role == security::NodeRole::host,
                 header->echo + ownership::kExpiry};
 }
 
-void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {
+// A silence and a lease run from the arrival, so neither is longer for an unhurried datagram.
+void Fabric::note_heard(Time now, Time arrived_at, Link& link, const wire::FabricHeader& header) {
   link.used_at_ = now;
   // A peer counts as heard only while it hears us: its echo must advance, and must not lag far behind.
   if (header.echo > link.echo_) {
-    link.echo_advanced_at_ = now;
-    link.lease_.extend(now, header.stamp, stretched(ownership::kLease));
+    link.echo_advanced_at_ = arrived_at;
+    link.lease_.extend(arrived_at, header.stamp, stretched(ownership::kLease));
   }
   take_renewal(now, link, header.lease);
-  const Time latest = std::min(now, link.echo_advanced_at_ + heartbeat());
+  const Time latest = std::min(arrived_at, link.echo_advanced_at_ + heartbeat());
   const Time fresh_until = header.echo + ownership::kEchoSlack;
   link.last_heard_at_ = std::max(link.last_heard_at_, std::min(latest, fresh_until));
   // The time that the bundle lay in our own socket is not the peer's.
   link.heard_at_ = std::max(link.heard_at_, std::min(latest, fresh_until + network_.load().fabric_wait));
-  if (link.heard_at_ == now) on_caught_up(link);
+  if (latest == arrived_at && link.heard_at_ >= arrived_at) on_caught_up(link);
   link.echo_ = std::max(link.echo_, header.echo);
   if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
@@ -150,13 +161,13 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
   }
   if (header.stamp > link.stamp_) {
     link.stamp_ = header.stamp;
-    link.stamped_at_ = link.worked_at_ = now;
+    link.stamped_at_ = link.worked_at_ = arrived_at;
   }
   const bool was_wanted = now < link.wanted_until_;
   if (header.kind == wire::BundleKind::watching) link.wanted_until_ = now + ownership::kDownAfter;
   // A peer that has just come back, or begun to watch us, is answered without waiting for a heartbeat.
   if (link.liveness_ != Liveness::up || was_wanted != (now < link.wanted_until_)) {
-    link.heartbeat_at_ = link.sent_at_ + kQuickAnswer;
+    link.heartbeat_at_ = std::min(link.heartbeat_at_, link.sent_at_ + kQuickAnswer);
     tend_at_ = {};
   }
 }
@@ -185,11 +196,34 @@ void Fabric::write_header(Link& to) {
   }
   to.header_round_ = round_;
   to.unread_newer_ += kDatagramOverhead;
-  to.used_at_ = to.sent_at_ = network_.now();
-  to.heartbeat_at_ = to.sent_at_ + heartbeat();
+  const Time now = network_.now();
+  to.is_hurried_ = !is_steady(now, to);
+  to.used_at_ = to.sent_at_ = now;
+  to.heartbeat_at_ = next_beat(now + 1ns);
   Writer out(to.header_);
   wire::write(out, {to.watched_ ? wire::BundleKind::watching : wire::BundleKind::answering, self_,
                     to.incarnation(), to.sent_at_, to.stamp_, /*sequence=*/0, to.lease_.sent()});
+  if (to.gathered_.empty()) return;
+  std::ranges::copy(to.gathered_, room(to, to.gathered_.size()).begin());
+  to.gathered_.clear();
+}
+
+// Otherwise the peer may have no beat, or be waiting to hear from us.
+bool Fabric::is_steady(Time now, const Link& link) const {
+  return link.liveness_ == Liveness::up && link.loss_.grade == Grade::clean &&
+         now - link.sent_at_ < 2 * heartbeat() && now - link.echo_ < doubt_after() &&
+         link.heartbeat_at_ == next_beat(link.heartbeat_at_);
+}
+
+MutableBytes Fabric::add_unhurried(Link& to, const wire::RecordHeader& header, size_t payload_bytes) {
+  const size_t size = wire::RecordHeader::kBytes + payload_bytes;
+  const size_t gathered = to.gathered_.size() + size;
+  const bool waits =
+      to.header_round_ != round_ && to.watched_ && to.liveness_ == Liveness::up &&
+      wire::FabricHeader::kBytes + gathered <= std::min(to.mtu_.datagram_bytes, batcher_.bundle_bytes());
+  if (waits) to.gathered_.resize(gathered);
+  Writer out(waits ? MutableBytes(to.gathered_).last(size) : room(to, size));
+  return wire::write(out, header, payload_bytes);
 }
 
 void Fabric::send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) {
@@ -278,16 +312,14 @@ Time Fabric::tend(Time now, Link& link) {
   }
   judge_spell(now, link);
 
-  if (!link.watched_ && now >= link.wanted_until_) return kNever;
+  if (!link.watched_ && now >= link.wanted_until_ && link.gathered_.empty()) return kNever;
   probe_mtu(now, link);
   // A handover begins only while the peer is heard, so on a lossy link both ends try harder.
   if (link.loss_.grade == Grade::lossy && link.liveness_ != Liveness::up && link.liveness_ < Liveness::down)
     link.heartbeat_at_ = std::min(link.heartbeat_at_, link.sent_at_ + kQuickAnswer);
-  // Heartbeats that are nearly due go now, so that they leave together.
-  if (now + kQuickAnswer / 2 >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
-  const Time heartbeat_at = std::max(link.heartbeat_at_, now + kQuickAnswer / 2);
-  return threshold == thresholds.end() ? heartbeat_at
-                                       : std::min(heartbeat_at, link.heard_at_ + threshold->silence);
+  if (now >= link.heartbeat_at_ && link.header_round_ != round_) room(link, 0);
+  return threshold == thresholds.end() ? link.heartbeat_at_
+                                       : std::min(link.heartbeat_at_, link.heard_at_ + threshold->silence);
 }
 
 void Fabric::note_change(Link& link) {

@@ -6,6 +6,9 @@
 // recent echo proves that the path works both ways, and an old one marks frames that must no longer leave
 // (rule 4 of docs/ownership.md).
 //
+// A node sends all its heartbeats at once, on its *beat*. They are unhurried (runtime/node.h), so a node with
+// nothing else to do wakes once in a beat, however many peers it has.
+//
 // A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, silent,
 // down, long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams
 // count, fabric_mtu.cc how long they may be, fabric_loss.cc counts those that are missing, and fabric_busy.cc
@@ -16,6 +19,7 @@
 #include <memory>
 
 #include <absl/container/flat_hash_map.h>
+#include <boost/container/flat_map.hpp>
 
 #include "node/link.h"
 #include "node/link_verdict.h"
@@ -77,8 +81,15 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   // The room for a record's payload, to be filled before the next call.
   MutableBytes add(Link& to, const wire::RecordHeader& header, size_t payload_bytes) {
     Writer out(room(to, wire::RecordHeader::kBytes + payload_bytes));
+    to.is_hurried_ = true;
     return wire::write(out, header, payload_bytes);
   }
+
+  // The same for a record that may wait for our next beat, and then for the peer's. It keeps its place.
+  MutableBytes add_unhurried(Link& to, const wire::RecordHeader& header, size_t payload_bytes);
+
+  // The first at or after that time.
+  [[nodiscard]] Time next_beat(Time from) const;
 
   void send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) override;
   void flush();
@@ -174,13 +185,14 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   [[nodiscard]] Duration doubt_after() const { return stretched(ownership::kDoubtAfter); }
   [[nodiscard]] Duration own_stall(Time now) const;
   void write_header(Link& to);
+  [[nodiscard]] bool is_steady(Time now, const Link& link) const;
   void transmit(std::span<const Datagram> datagrams);
   void seal(Time now, Endpoint to, MutableBytes datagram);
   void introduce(Time now, Endpoint to, wire::BundleKind kind);
   std::optional<security::NodeRole> authenticate(Time now, const Datagram& datagram,
                                                  const wire::FabricHeader& header);
   [[nodiscard]] bool has_room_for(Incarnation peer, Ipv4Address at) const;
-  void note_heard(Time now, Link& link, const wire::FabricHeader& header);
+  void note_heard(Time now, Time arrived_at, Link& link, const wire::FabricHeader& header);
   void on_gone(Ipv4Address from, Reader in);
   void answer_gone(const wire::FabricHeader& header, Endpoint asker);
   const Watch& link_to(const ownership::Process& peer);
@@ -236,7 +248,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   wire::SwitchMtus switch_mtus_;
   absl::flat_hash_map<Incarnation, Ipv4Address> vouched_;  // grows by one for each restart in the site
   std::array<uint64_t, kRejectionNames.size()> rejections_{};
-  std::map<Incarnation, Watch> links_;
+  boost::container::flat_map<Incarnation, Watch> links_;
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;
   uint32_t lease_generations_ = 0;  // used so far

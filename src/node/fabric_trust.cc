@@ -47,7 +47,11 @@ void Fabric::seal(Time now, Endpoint to, MutableBytes datagram) {
   }
   // Records must stay in order, signals among frames too, so only a bare heartbeat may take a faster queue.
   const bool is_heartbeat = datagram.size() == wire::FabricHeader::kBytes;
-  sealed_.push_back({to, datagram, is_heartbeat ? wire::kNetworkControl : uint8_t{0}});
+  const auto link = writing_.find(to);
+  const bool is_hurried = link == writing_.end() || link->second->is_hurried_;
+  const int traffic_class =
+      (is_heartbeat ? wire::kNetworkControl : 0) | (is_hurried ? 0 : runtime::kUnhurried);
+  sealed_.push_back({to, datagram, static_cast<uint8_t>(traffic_class)});
 }
 
 void Fabric::introduce(Time now, Endpoint to, BundleKind kind) {

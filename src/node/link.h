@@ -85,6 +85,8 @@ class Link {
   LinkVerdict verdict_ = LinkVerdict::slow;  // when `liveness_` last changed
   std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
   uint64_t header_round_ = 0;
+  bool is_hurried_ = false;  // what it is sent in that round
+  Buffer gathered_;          // records that wait for its next bundle
   bool watched_ = false;
   bool is_busy_ = false;      // by its own word, since it was last heard
   bool has_stalled_ = false;  // in that time; see Fabric::has_stalled()

@@ -153,7 +153,7 @@ Time Member::poll() {
   const Time work_at = work(now, liveness_changed);
   const Time fabric_at = fabric_.poll(now);  // work() may have begun to watch someone
   fabric_.flush();
-  return std::min({work_at, fabric_at, controllers_.poll(now), send_report(now)});
+  return std::min({work_at, fabric_at, fabric_.next_beat(controllers_.poll(now)), send_report(now)});
 }
 
 void Member::report_soon(CustomerId customer) {
@@ -165,7 +165,11 @@ Time Member::send_report(Time now) {
   if (!controllers_.can_send()) return kNever;
   const bool complete = controllers_.take_new_leader();
   if (!complete && !window_.is_open(report_wanted_)) return kNever;
-  const Time due = reported_at_ + (report_wanted_ ? kReportGap : kReportInterval);
+  // The last beat before the interval is over.
+  const auto routine_at = [this] {
+    return fabric_.next_beat(reported_at_ + kReportInterval - fabric_.stretched(ownership::kHeartbeat) + 1ns);
+  };
+  const Time due = report_wanted_ ? reported_at_ + kReportGap : routine_at();
   if (!complete && now < due) return due;
 
   proto::Report body;
@@ -190,7 +194,7 @@ Time Member::send_report(Time now) {
   controllers_.send_report(std::move(body));
   report_wanted_ = false;
   reported_at_ = now;
-  return now + kReportInterval;
+  return routine_at();
 }
 
 void Member::measure(Metrics& metrics) {

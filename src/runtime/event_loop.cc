@@ -36,13 +36,18 @@ Result<std::unique_ptr<EventLoop>> EventLoop::open(Endpoint fabric, std::optiona
 EventLoop::EventLoop(Descriptor listener, Intake intake)
     : listener_(std::move(listener)),
       intake_(std::move(intake)),
-      streams_(poller_, local_endpoint(listener_).address),
+      streams_(poller_, unhurried_, local_endpoint(listener_).address,
+               [this](const Datagram& ring) {
+                 send(Socket::fabric, {&ring, 1});
+               }),
       wakeup_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   poller_.watch(listener_.get(), kListenerToken, EPOLLIN);
   poller_.watch(wakeup_.get(), kWakeupToken, EPOLLIN);
   intake_.for_each_source([this](size_t source, Socket, const Port& port) {
     poller_.watch(port.fd(), kPortToken + source, EPOLLIN);
   });
+  unhurried_.watch(intake_.fabric_port().unhurried_fd(), kPortToken + Intake::kFabric, EPOLLIN);
+  intake_.fabric_port().set_filter(std::bind_front(&StreamSet::take_ring, &streams_));
 }
 
 Load EventLoop::load() const {
@@ -66,12 +71,17 @@ void EventLoop::run(Node& node) {
     const auto events = wait(deadline);
     stalls_.end_step(round_at_ = now(), "waking");
     for (const epoll_event& event : events) dispatch(event);
+    for (const epoll_event& event : unhurried_.wait({})) dispatch(event);
+    // The events are old news if the thread lost its core as it woke.
+    const bool was_away = round_at_ - polled_at > kStall + linger_;
+    if (was_away) intake_.note_signs_of_life();
     intake_.read(node, std::max(kPortSlice, linger_));
     intake_.read_more_control(node, rest_of_round + (now() - round_at_));
     const Time read_at = now();
     stalls_.end_step(read_at, "events");
     streams_.deliver(node, read_at + std::max(stream_slice_, linger_ / 2));
-    if (now() - polled_at > kStall + linger_) catch_up(intake_, node, monotonic_now, thread_cpu_time);
+    if (was_away ? !intake_.is_drained() || now() - round_at_ > kStall : now() - polled_at > kStall + linger_)
+      catch_up(intake_, node, monotonic_now, thread_cpu_time);
     stalls_.end_step(polled_at = now(), "messages");
 
     is_control_round_ = false;
@@ -93,7 +103,8 @@ std::span<const epoll_event> EventLoop::wait(Time deadline) {
   if (!streams_.has_deliveries()) linger(deadline);
   const Time start = now();
   const bool has_work = streams_.has_deliveries() || !intake_.is_drained();
-  const Time wake_at = has_work ? start : std::clamp(deadline, start, start + kLongestWait);
+  const Duration longest = streams_.has_unhurried() ? kLongestUnhurriedWait : kLongestWait;
+  const Time wake_at = has_work ? start : std::clamp(deadline, start, start + longest);
   stalls_.excuse(wake_at - start);
   return poller_.wait(wake_at - start);
 }

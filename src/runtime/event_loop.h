@@ -2,7 +2,8 @@
 
 // Runs a Node on real sockets, on one thread. Each round:
 //
-//   1. waits for an event or the node's deadline, and under load lets datagrams gather for a moment;
+//   1. waits for an event or the node's deadline, and under load lets datagrams gather for a moment.
+//      What is unhurried is no event, but is taken along (fabric_port.h, bell.h);
 //   2. reads each port that has any for a bounded time, so that none starves the others (intake.h);
 //   3. runs what other threads have posted;
 //   4. gives streams their turns for a bounded time, so that a copy never holds up packets;
@@ -73,6 +74,9 @@ class EventLoop final : public Network {
   [[nodiscard]] Time now() const override;
   void send(Socket socket, std::span<const Datagram> datagrams) override;
   void send_unfragmented(Socket socket, const Datagram& datagram) override;
+  [[nodiscard]] Duration waited(const Datagram& datagram) const override {
+    return intake_.fabric_port().surely_waited(datagram);
+  }
   [[nodiscard]] uint64_t overflows(Socket socket) const override;
   [[nodiscard]] Time drained_at(Socket socket) const override { return intake_.drained_at(socket); }
   [[nodiscard]] Time control_drained_at() const override { return intake_.control_drained_at(); }
@@ -83,7 +87,10 @@ class EventLoop final : public Network {
   StreamId connect_to_router(Endpoint to, std::string_view md5_password) override {
     return streams_.connect_to_router(to, md5_password);
   }
-  void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
+  void send(StreamId stream, Bytes message) override { streams_.send(stream, message, /*is_hurried=*/true); }
+  void send_unhurried(StreamId stream, Bytes message) override {
+    streams_.send(stream, message, /*is_hurried=*/false);
+  }
   void close(StreamId stream) override { streams_.close(stream); }
   [[nodiscard]] bool is_connected(StreamId stream) const override { return streams_.is_connected(stream); }
   [[nodiscard]] size_t backlog(StreamId stream) const override { return streams_.backlog(stream); }
@@ -109,6 +116,7 @@ class EventLoop final : public Network {
   void see_off(Node& node);
 
   Poller poller_;
+  Poller unhurried_;  // is looked at in each round, and never slept on
   Descriptor listener_;
   Intake intake_;
   std::optional<Deputy> deputy_;

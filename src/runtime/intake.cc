@@ -33,7 +33,6 @@ Result<std::unique_ptr<UdpSocket>> open_deputys_port(UdpSocket& fabric) {
   constexpr size_t kBufferBytes = 256 << 10;  // an answer that has waited is of no use
   auto socket = fabric.open_sibling();
   if (!socket) return socket.error();
-  if (!fabric.sort_with(fabric_sorter())) return system_failure("cannot sort UDP datagrams");
   (*socket)->resize_receive_buffer(kBufferBytes);
   return socket;
 }
@@ -53,16 +52,20 @@ bool holds_up_others(std::span<const Datagram> batch, std::span<const Diversion>
 }  // namespace
 
 Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
-  std::array<std::unique_ptr<UdpSocket>, kSources> sockets;
+  auto fabric_socket = open_port(fabric);
+  if (!fabric_socket) return fabric_socket.error();
+  auto fabric_port = FabricPort::open(*std::move(fabric_socket));
+  if (!fabric_port) return fabric_port.error();
+  std::array<std::unique_ptr<UdpSocket>, kFabric> sockets;
   const auto add = [&](size_t source, Result<std::unique_ptr<UdpSocket>> port) -> Result<> {
     if (!port) return port.error();
     (*port)->time_arrivals();
-    if (source != kFabric) (*port)->receive_traffic_class();
+    (*port)->receive_traffic_class();
     sockets[source] = *std::move(port);
     return Ok{};
   };
-  Result<> added = add(kFabric, open_port(fabric));
-  if (added && outside) {
+  Result<> added = Ok{};
+  if (outside) {
     added = add(kData, open_port(*outside));
     UdpSocket* first = sockets[kData].get();
     if (added) added = add(kControl, first->open_sibling());
@@ -72,10 +75,11 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
     if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
   }
   if (!added) return added.error();
-  auto deputys_port = outside ? open_deputys_port(*sockets[kFabric]) : std::unique_ptr<UdpSocket>();
+  auto deputys_port = outside ? open_deputys_port((*fabric_port)->socket()) : std::unique_ptr<UdpSocket>();
   if (!deputys_port) return deputys_port.error();
   Ports ports;
   std::ranges::move(sockets, ports.begin());
+  ports[kFabric] = *std::move(fabric_port);
   Intake intake(std::move(ports), monotonic_now);
   intake.deputys_port_ = *std::move(deputys_port);
   return intake;
@@ -122,6 +126,11 @@ void Intake::read_for(Node& node, size_t source, Duration slice) {
   } while (sources_[source].has_more && clock_() < until);
 }
 
+void Intake::note_signs_of_life() {
+  note_readable(kFabric);
+  if (faces_outside()) note_readable(is_overloaded() ? kControl : kData);
+}
+
 bool Intake::catch_up(Node& node) {
   const size_t outside = is_overloaded() ? kControl : kData;
   read_batch(node, kFabric);
@@ -140,7 +149,8 @@ void Intake::read_batch(Node& node, size_t index) {
   datagrams_read_ += datagrams.size();
   has_woken_ |= now - std::exchange(read_at_, now) > kLongestWait;
   source.has_more = !source.port->drained();
-  source.wait = source.has_more ? source.port->waited(datagrams.size() - 1) : Duration{};
+  source.wait =
+      source.has_more && !datagrams.empty() ? source.port->waited(datagrams.size() - 1) : Duration{};
 
   const bool is_sorted = is_overloaded() && index != kFabric;
   const auto queue = static_cast<Queue>(index);

@@ -13,6 +13,7 @@
 
 #include <functional>
 
+#include "runtime/fabric_port.h"
 #include "runtime/heavy_senders.h"
 #include "runtime/standing_queue.h"
 #include "runtime/udp_socket.h"
@@ -32,6 +33,9 @@ class Intake {
   // For sending.
   [[nodiscard]] Port& port(Socket socket) const;
 
+  // Only after open().
+  [[nodiscard]] FabricPort& fabric_port() const { return static_cast<FabricPort&>(port(Socket::fabric)); }
+
   // Null unless the node faces outside; see deputy.h.
   [[nodiscard]] Port* deputys_port() const { return deputys_port_.get(); }
 
@@ -42,6 +46,7 @@ class Intake {
   }
 
   void note_readable(size_t source) { sources_[source].has_more = true; }
+  void note_signs_of_life();  // as note_readable(), for the sockets that hold them
 
   // Reads each readable socket for about `slice`.
   void read(Node& node, Duration slice);

@@ -22,6 +22,11 @@ namespace perch::runtime {
 // The UDP sockets of a node. Only I/O nodes face outside.
 enum class Socket : uint8_t { fabric, outside };
 
+// The ECN bits of a datagram of the fabric that is *unhurried*: it keeps its place, but wakes nobody, and is
+// read in its receiver's next round. A network that changes them costs only wake-ups.
+inline constexpr uint8_t kUnhurried = 1;
+constexpr bool is_unhurried(const Datagram& datagram) { return (datagram.traffic_class & 3) == kUnhurried; }
+
 // A reliable, ordered connection that carries whole messages. Never reused; zero is none.
 enum class StreamId : uint64_t {};
 
@@ -93,6 +98,9 @@ class Network {
   // For a probe of the path's MTU, which neither this machine nor a router may fragment.
   virtual void send_unfragmented(Socket socket, const Datagram& datagram) { send(socket, {&datagram, 1}); }
 
+  // For an unhurried datagram that is being delivered: it has lain here for at least so long.
+  [[nodiscard]] virtual Duration waited(const Datagram& /*datagram*/) const { return {}; }
+
   // The Node has been given every datagram that arrived before this time.
   [[nodiscard]] virtual Time drained_at(Socket /*socket*/) const { return now(); }
 
@@ -110,6 +118,9 @@ class Network {
   virtual StreamId connect(Endpoint to) = 0;
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream
   virtual void close(StreamId stream) = 0;                // drops what is unsent; no on_closed() follows
+
+  // As send(), but the receiver need not wake for it.
+  virtual void send_unhurried(StreamId stream, Bytes message) { send(stream, message); }
 
   // A stream to a router: bare TCP, signed if there is a password (RFC 2385). Its messages have no framing,
   // so they arrive cut and joined anyhow.

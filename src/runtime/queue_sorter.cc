@@ -304,11 +304,17 @@ BpfProgram no_sorter() {
 BpfProgram fabric_sorter() {
   BpfProgram program;
   const Label answer = program.new_label();
-  program.add(BPF_LD | BPF_B | BPF_ABS, wire::FabricHeader::kKindAt);
+  const Label unhurried = program.new_label();
+  program.add(kLoadByte, static_cast<uint32_t>(SKF_NET_OFF + 1));  // the IP header's DSCP and ECN
+  program.add(BPF_ALU | BPF_AND, 3);
+  program.jump_if(BPF_JEQ, kUnhurried, unhurried);
+  program.add(kLoadByte, wire::FabricHeader::kKindAt);
   program.jump_if(BPF_JEQ, raw(wire::BundleKind::renewal), answer);
   program.add(BPF_RET, 0);
-  program.place(answer);
+  program.place(unhurried);
   program.add(BPF_RET, 1);
+  program.place(answer);
+  program.add(BPF_RET, 2);
   return program;
 }
 

@@ -36,8 +36,8 @@ bool has_diverted_mark(Bytes datagram, std::span<const Diversion> diversions);
 // Sends everything to the data queue, so that all stays in order.
 BpfProgram no_sorter();
 
-// For the two sockets at an I/O node's fabric port. The second is the deputy's, and gets the answers to its
-// notices.
+// For the sockets at a node's fabric port. The second gets unhurried datagrams. An I/O node has a third, its
+// deputy's, for the answers to its notices.
 BpfProgram fabric_sorter();
 
 // Sends ARP, neighbour discovery, BFD, BGP and the probes between PEs to the control queue. A bundle is

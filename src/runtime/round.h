@@ -9,6 +9,9 @@ namespace perch::runtime {
 inline constexpr Duration kPortSlice = 400us;
 inline constexpr Duration kStall = 5ms;  // between two polls, after which the loop catches up
 
+// For a message, at a node that has no beat to wake for.
+inline constexpr Duration kLongestUnhurriedWait = 20ms;
+
 // To be woken costs a process and its waker more than forwarding several packets, and a round with few
 // packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
 // gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits

@@ -27,17 +27,15 @@ CloseReason reason_for(int connect_error) {
 
 }  // namespace
 
-StreamId StreamSet::connect(Endpoint to) {
-  return add_attempt(connect_tcp(local_, to), to.address, tls_.get());
-}
+StreamId StreamSet::connect(Endpoint to) { return add_attempt(connect_tcp(local_, to), to, tls_.get()); }
 
 StreamId StreamSet::connect_to_router(Endpoint to, std::string_view md5_password) {
-  const StreamId id = add_attempt(connect_tcp_to_router(local_, to, md5_password), to.address, nullptr);
+  const StreamId id = add_attempt(connect_tcp_to_router(local_, to, md5_password), to, nullptr);
   find(id)->stream.messages().set_unframed();
   return id;
 }
 
-StreamId StreamSet::add_attempt(Result<Descriptor, int> socket, Ipv4Address peer, SSL_CTX* context) {
+StreamId StreamSet::add_attempt(Result<Descriptor, int> socket, Endpoint peer, SSL_CTX* context) {
   if (socket) return add(*std::move(socket), peer, context, /*connecting=*/true);
   const StreamId id = add(Descriptor(), peer, context, /*connecting=*/true);
   end(id, *find(id), reason_for(socket.error()));
@@ -50,7 +48,7 @@ void StreamSet::accept_from(const Descriptor& listener) {
     if (!socket) return;
     // A caller that gave up while it waited is not worth a handshake.
     if (connections_.size() >= kMaxStreams || (tls_ && has_hung_up(socket))) continue;
-    const Ipv4Address peer = remote_address(socket);
+    const Endpoint peer = remote_endpoint(socket);
     const StreamId id = add(std::move(socket), peer, tls_.get(), /*connecting=*/false);
     if (tls_) strangers_.emplace_back(id, monotonic_now() + kStrangersTime);
   }
@@ -102,13 +100,18 @@ Buffer StreamSet::certificate(StreamId id) const {
   return identity(id) == nullptr ? Buffer{} : find(id)->stream.peer_certificate();
 }
 
-StreamId StreamSet::add(Descriptor socket, Ipv4Address peer, SSL_CTX* context, bool connecting) {
+StreamId StreamSet::add(Descriptor socket, Endpoint peer, SSL_CTX* context, bool connecting) {
   using Side = security::TlsSession::Side;
-  const Stream::Tls tls{context, connecting ? Side::client : Side::server, peer};
+  const Stream::Tls tls{context, connecting ? Side::client : Side::server, peer.address};
   const StreamId id{++last_id_};
   if (socket) poller_.watch(socket.get(), raw(id), connecting ? EPOLLIN | EPOLLOUT : EPOLLIN);
-  connections_[id] = std::make_shared<Connection>(Connection{
-      .stream = Stream(std::move(socket), tls), .connecting = connecting, .awaits_room = connecting});
+  const Ends ends{peer, local_endpoint(socket).port};
+  if (socket) by_ends_[ends] = id;
+  connections_[id] = std::make_shared<Connection>(Connection{.stream = Stream(std::move(socket), tls),
+                                                             .ends = ends,
+                                                             .bell = connecting ? Bell(peer) : Bell(),
+                                                             .connecting = connecting,
+                                                             .awaits_room = connecting});
   return id;
 }
 
@@ -117,7 +120,7 @@ StreamSet::Connection* StreamSet::find(StreamId id) const {
   return found == connections_.end() ? nullptr : found->second.get();
 }
 
-void StreamSet::send(StreamId id, Bytes message) {
+void StreamSet::send(StreamId id, Bytes message, bool is_hurried) {
   Connection* connection = find(id);
   if (connection == nullptr || connection->ended) return;
   const size_t backlog = connection->stream.backlog();
@@ -125,6 +128,7 @@ void StreamSet::send(StreamId id, Bytes message) {
     return end(id, *connection, CloseReason::lost);
   if (backlog == 0 && !connection->awaits_room) unflushed_.push_back(id);
   connection->stream.queue(message);
+  connection->bell.on_queued(is_hurried);
 }
 
 void StreamSet::close(StreamId id) {
@@ -155,8 +159,50 @@ void StreamSet::on_event(StreamId id, uint32_t events) {
   if ((events & ~EPOLLOUT) != 0) give_turn(id, *connection);
 }
 
+bool StreamSet::take_ring(const Datagram& datagram) {
+  const std::optional<Ring> rung = Ring::decode(datagram.bytes);
+  if (!rung) return false;
+  const auto found = by_ends_.find(Ends{{datagram.peer.address, rung->from}, rung->to});
+  if (found == by_ends_.end()) return true;
+  const StreamId id = found->second;
+  Connection& connection = *find(id);
+  if (!connection.bell.has_been_rung()) {
+    unhurried_.watch(connection.stream.socket().get(), raw(id), EPOLLIN);
+    ++unhurried_streams_;
+    heeded_.push_back(id);
+  } else if (!std::exchange(connection.wakes, true)) {
+    update_events(id, connection);
+    heeded_.push_back(id);
+  }
+  if (connection.bell.on_rung(monotonic_now(), datagram.peer, *rung)) ring(connection, datagram.peer);
+  return true;
+}
+
+void StreamSet::ring(const Connection& connection, Endpoint at) {
+  const auto& [peer, port] = connection.ends;
+  send_ring_({at, Ring{port, peer.port, connection.bell.has_been_rung()}.encode()});
+}
+
+void StreamSet::stop_heeding() {
+  std::erase_if(heeded_, [this](StreamId id) {
+    Connection* connection = find(id);
+    if (connection == nullptr || connection->ended) return true;
+    connection->wakes = connection->bell.is_heeded(monotonic_now());
+    if (!connection->wakes) update_events(id, *connection);
+    return !connection->wakes;
+  });
+}
+
+// The peer's end always wakes the node.
+void StreamSet::update_events(StreamId id, const Connection& connection) {
+  const uint32_t input = connection.wakes ? EPOLLIN : EPOLLRDHUP;
+  poller_.change(connection.stream.socket().get(), raw(id),
+                 connection.awaits_room ? input | EPOLLOUT : input);
+}
+
 bool StreamSet::flush() {
   dismiss_strangers();
+  stop_heeding();
   bool made_room = false;
   for (const StreamId id : unflushed_) {
     Connection* connection = find(id);
@@ -172,8 +218,9 @@ void StreamSet::write(StreamId id, Connection& connection) {
   // A failed write is left for the reading side to notice, after the peer's last messages.
   if (!connection.stream.write()) return give_turn(id, connection);
   const bool more = connection.stream.has_output();
-  if (more == std::exchange(connection.awaits_room, more)) return;
-  poller_.change(connection.stream.socket().get(), raw(id), more ? EPOLLIN | EPOLLOUT : EPOLLIN);
+  if (const auto at = connection.bell.take_ring(monotonic_now(), connection.stream.backlog() != 0))
+    ring(connection, *at);
+  if (more != std::exchange(connection.awaits_room, more)) update_events(id, connection);
 }
 
 // The node hears of it in the stream's next turn.
@@ -181,6 +228,12 @@ void StreamSet::end(StreamId id, Connection& connection, CloseReason reason) {
   if (connection.ended) return;
   connection.ended = reason;
   if (connection.stream.socket()) poller_.forget(connection.stream.socket().get());
+  if (connection.bell.has_been_rung()) {
+    unhurried_.forget(connection.stream.socket().get());
+    --unhurried_streams_;
+  }
+  if (const auto found = by_ends_.find(connection.ends); found != by_ends_.end() && found->second == id)
+    by_ends_.erase(found);
   give_turn(id, connection);
 }
 
@@ -223,6 +276,7 @@ std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection
   MessageReader& messages = connection.stream.messages();
   if (auto message = messages.next(); message || connection.ended) return message;
   Stream& stream = connection.stream;
+  connection.bell.on_read(monotonic_now());
   const bool was_stranger = stream.peer() == nullptr;
   if (!may_read(stream) || !stream.read(scratch_)) {
     end(id, connection, CloseReason::lost);

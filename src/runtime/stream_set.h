@@ -1,12 +1,14 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "base/token_bucket.h"
+#include "runtime/bell.h"
 #include "runtime/node.h"
 #include "runtime/poller.h"
 #include "runtime/stream.h"
@@ -25,7 +27,11 @@ class StreamSet {
   static constexpr size_t kMaxStreamsOfOneNode = 256;               // a host and its solos need 132
   static constexpr size_t kMaxBacklogBytes = 4 * kMaxMessageBytes;  // past it a stream is lost
 
-  StreamSet(Poller& poller, Ipv4Address local) : poller_(poller), local_(local) {}
+  using SendRing = std::function<void(const Datagram&)>;
+
+  // The node sleeps on `poller`, and only looks at `unhurried` in each round.
+  StreamSet(Poller& poller, Poller& unhurried, Ipv4Address local, SendRing send_ring)
+      : poller_(poller), unhurried_(unhurried), local_(local), send_ring_(std::move(send_ring)) {}
 
   void secure(const security::Credentials& credentials) {
     tls_ = security::TlsSession::context_for(credentials);
@@ -34,7 +40,7 @@ class StreamSet {
   StreamId connect(Endpoint to);
   StreamId connect_to_router(Endpoint to, std::string_view md5_password);
   void accept_from(const Descriptor& listener);
-  void send(StreamId id, Bytes message);
+  void send(StreamId id, Bytes message, bool is_hurried);
   void close(StreamId id);
   [[nodiscard]] bool is_connected(StreamId id) const;
   [[nodiscard]] size_t backlog(StreamId id) const;
@@ -42,6 +48,10 @@ class StreamSet {
   [[nodiscard]] Buffer certificate(StreamId id) const;
 
   void on_event(StreamId id, uint32_t events);
+
+  // False unless the datagram is a Ring.
+  bool take_ring(const Datagram& datagram);
+  [[nodiscard]] bool has_unhurried() const { return unhurried_streams_ != 0; }
 
   // Delivers at least one message or closure if there is any, and stops once `until` has passed.
   void deliver(Node& node, Time until);
@@ -52,28 +62,41 @@ class StreamSet {
   [[nodiscard]] bool has_deliveries() const { return !turns_.empty(); }
 
  private:
+  using Ends = std::pair<Endpoint, uint16_t>;  // the peer's, and our port
+
   struct Connection {
     Stream stream;
+    Ends ends;
+    Bell bell;
+    bool wakes = true;  // the node, when it has input
     bool connecting = false;
     bool has_turn = false;
     bool awaits_room = false;  // the Poller says when to write
     std::optional<CloseReason> ended;
   };
 
-  StreamId add(Descriptor socket, Ipv4Address peer, SSL_CTX* context, bool connecting);
-  StreamId add_attempt(Result<Descriptor, int> socket, Ipv4Address peer, SSL_CTX* context);
+  StreamId add(Descriptor socket, Endpoint peer, SSL_CTX* context, bool connecting);
+  StreamId add_attempt(Result<Descriptor, int> socket, Endpoint peer, SSL_CTX* context);
   void dismiss_strangers();
   [[nodiscard]] bool may_read(const Stream& stream);
   [[nodiscard]] bool is_over_its_share(Stream& stream, bool is_new) const;
   [[nodiscard]] Connection* find(StreamId id) const;
   void write(StreamId id, Connection& connection);
+  void update_events(StreamId id, const Connection& connection);
+  void ring(const Connection& connection, Endpoint at);
+  void stop_heeding();
   void end(StreamId id, Connection& connection, CloseReason reason);
   void give_turn(StreamId id, Connection& connection);
   void take_turn(StreamId id, Node& node, Time until);
   std::optional<Bytes> read_message(StreamId id, Connection& connection);
 
   Poller& poller_;
+  Poller& unhurried_;
   Ipv4Address local_;
+  SendRing send_ring_;
+  absl::flat_hash_map<Ends, StreamId> by_ends_;
+  std::vector<StreamId> heeded_;  // those that have been rung, and still wake the node
+  size_t unhurried_streams_ = 0;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<StreamId, std::shared_ptr<Connection>> connections_;
   std::deque<StreamId> turns_;

@@ -74,11 +74,11 @@ Descriptor accept_tcp(const Descriptor& listener) {
   return socket;
 }
 
-Ipv4Address remote_address(const Descriptor& socket) {
+Endpoint remote_endpoint(const Descriptor& socket) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
   getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return to_endpoint(address).address;
+  return to_endpoint(address);
 }
 
 bool has_input(const Descriptor& socket) {

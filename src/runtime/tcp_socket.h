@@ -14,7 +14,7 @@ Result<Descriptor> listen_tcp(Endpoint local);
 Descriptor accept_tcp(const Descriptor& listener);
 
 // Zero if the connection is gone.
-Ipv4Address remote_address(const Descriptor& socket);
+Endpoint remote_endpoint(const Descriptor& socket);
 
 // Whether a byte waits to be read.
 bool has_input(const Descriptor& socket);

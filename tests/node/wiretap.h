@@ -28,6 +28,12 @@ struct Wiretap final : runtime::Network {
   void close(runtime::StreamId /*stream*/) override {}
   [[nodiscard]] bool is_connected(runtime::StreamId /*stream*/) const override { return connects; }
   [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
+  [[nodiscard]] Duration waited(const Datagram& /*datagram*/) const override { return wait; }
+  [[nodiscard]] Time drained_at(runtime::Socket socket) const override {
+    const bool is_far_behind =
+        socket == runtime::Socket::outside && present_load.is_overloaded && present_load.is_behind;
+    return is_far_behind ? Time{} : now();
+  }
   [[nodiscard]] runtime::Load load() const override { return present_load; }
   void set_busy_notices(std::shared_ptr<const runtime::BusyNotices> latest) override {
     notices = std::move(latest);
@@ -37,6 +43,7 @@ struct Wiretap final : runtime::Network {
   std::shared_ptr<const runtime::BusyNotices> notices;
   mutable Time time{100s};
   Duration tick{};  // by which each look at the clock advances it
+  Duration wait{};  // of each unhurried datagram
   uint64_t streams = 0;
   runtime::StreamId router_stream{};  // the latest
   bool connects = true;

@@ -170,6 +170,11 @@ void Machine::send(runtime::StreamId stream, Bytes message) {
   if (!was_killed_in_round()) underlay_.send(stream, message);
 }
 
+void Machine::send_unhurried(runtime::StreamId stream, Bytes message) {
+  charge_message(message.size());
+  if (!was_killed_in_round()) underlay_.send(stream, message, /*is_hurried=*/false);
+}
+
 void Machine::close(runtime::StreamId stream) {
   closed_.insert(stream);
   underlay_.close(stream);
@@ -185,25 +190,43 @@ void Machine::receive(Endpoint from, uint16_t port, Buffer datagram) {
   run_at(timeline_.now());
 }
 
-void Machine::receive(runtime::StreamId stream, Buffer message) {
-  post(stream, [this, stream, message = std::move(message)] {
-    if (loop_ && secured_.insert(stream).second) charge(kHandshakeCost);
-    charge_message(message.size());
-    if (!closed_.contains(stream)) node_->on_message(stream, message);
-  });
+// Outside, those bits are a customer's.
+void Machine::receive_unhurried(Endpoint from, uint16_t port, Buffer datagram) {
+  if (port != kFabricPort) return receive(from, port, std::move(datagram));
+  if (node_ && loop_) return loop_->receive_unhurried(from, std::move(datagram));
+  if (!node_ || letters_.size() >= kSocketDatagrams) return;
+  letters_.push_back({runtime::Socket::fabric, from, std::move(datagram), timeline_.now()});
+}
+
+Duration Machine::waited(const Datagram& datagram) const {
+  return loop_ ? loop_->waited(datagram) : letter_waited_;
+}
+
+void Machine::receive(runtime::StreamId stream, Buffer message, bool wakes) {
+  post(
+      stream,
+      [this, stream, message = std::move(message)] {
+        if (loop_ && secured_.insert(stream).second) charge(kHandshakeCost);
+        charge_message(message.size());
+        if (!closed_.contains(stream)) node_->on_message(stream, message);
+      },
+      wakes);
 }
 
 void Machine::receive_close(runtime::StreamId stream, runtime::CloseReason reason) {
-  post(stream, [=, this] {
-    if (!closed_.contains(stream)) node_->on_closed(stream, reason);
-  });
+  post(
+      stream,
+      [=, this] {
+        if (!closed_.contains(stream)) node_->on_closed(stream, reason);
+      },
+      /*wakes=*/true);
 }
 
-void Machine::post(runtime::StreamId stream, std::function<void()> task) {
+void Machine::post(runtime::StreamId stream, std::function<void()> task, bool wakes) {
   if (!node_) return;
-  if (loop_) return loop_->post(stream, std::move(task));
+  if (loop_) return loop_->post(stream, std::move(task), wakes);
   tasks_.push_back(std::move(task));
-  run_at(timeline_.now());
+  run_at(timeline_.now() + (wakes ? Duration{} : runtime::kLongestUnhurriedWait));
 }
 
 void Machine::run_at(Time when) {
@@ -241,7 +264,10 @@ void Machine::run() {
       letters_.push_back(std::move(letter));
       continue;
     }
-    const Datagram datagram{letter.from, letter.bytes};
+    const Datagram datagram{letter.from, letter.bytes,
+                            letter.unhurried_since ? runtime::kUnhurried : uint8_t{0}};
+    letter_waited_ =
+        by_own_clock(timeline_.now()) - by_own_clock(letter.unhurried_since.value_or(timeline_.now()));
     if (tap_) tap_(*this, letter.socket, false, datagram);
     node_->on_datagrams(letter.socket, {&datagram, 1});
   }

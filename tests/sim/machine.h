@@ -81,13 +81,14 @@ class Machine final : public Station, public runtime::Network {
   void leave_outside_unread_for(Duration span) { outside_unread_until_ = timeline_.now() + span; }
 
   // Runs `task` in the process, if the present one lives to do it.
-  void post(std::function<void()> task) { post(runtime::StreamId{}, std::move(task)); }
+  void post(std::function<void()> task) { post(runtime::StreamId{}, std::move(task), /*wakes=*/true); }
   [[nodiscard]] uint32_t life() const { return life_; }
 
   [[nodiscard]] Time now() const override;
   void note_work(Cost cost) override;
   [[nodiscard]] Time true_time() const { return timeline_.now(); }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
+  [[nodiscard]] Duration waited(const Datagram& datagram) const override;
   [[nodiscard]] Time drained_at(runtime::Socket socket) const override;
   [[nodiscard]] uint64_t overflows(runtime::Socket socket) const override;
   [[nodiscard]] Time control_drained_at() const override;
@@ -98,6 +99,7 @@ class Machine final : public Station, public runtime::Network {
   }
   runtime::StreamId connect(Endpoint to) override;
   void send(runtime::StreamId stream, Bytes message) override;
+  void send_unhurried(runtime::StreamId stream, Bytes message) override;
   void close(runtime::StreamId stream) override;
   [[nodiscard]] bool is_connected(runtime::StreamId stream) const override {
     return underlay_.is_connected(stream);
@@ -107,16 +109,24 @@ class Machine final : public Station, public runtime::Network {
  private:
   [[nodiscard]] Presence presence() const override;
   void receive(Endpoint from, uint16_t port, Buffer datagram) override;
-  void receive(runtime::StreamId stream, Buffer message) override;
+  void receive_unhurried(Endpoint from, uint16_t port, Buffer datagram) override;
+  void receive(runtime::StreamId stream, Buffer message) override {
+    receive(stream, std::move(message), /*wakes=*/true);
+  }
+  void receive_unhurried(runtime::StreamId stream, Buffer message) override {
+    receive(stream, std::move(message), /*wakes=*/false);
+  }
+  void receive(runtime::StreamId stream, Buffer message, bool wakes);
   void receive_close(runtime::StreamId stream, runtime::CloseReason reason) override;
 
   struct Letter {
     runtime::Socket socket;
     Endpoint from;
     Buffer bytes;
+    std::optional<Time> unhurried_since;
   };
 
-  void post(runtime::StreamId stream, std::function<void()> task);
+  void post(runtime::StreamId stream, std::function<void()> task, bool wakes);
   void stop(bool politely);
   [[nodiscard]] Time by_own_clock(Time true_time) const;
   bool forward_in_kernel(Endpoint from, Bytes datagram);
@@ -153,6 +163,7 @@ class Machine final : public Station, public runtime::Network {
   mutable Time busy_until_{};
   Time run_at_ = kNever;
   std::vector<Letter> letters_;
+  Duration letter_waited_{};  // the one that is being read
   std::vector<std::function<void()>> tasks_;
   std::set<runtime::StreamId> closed_;  // since the tasks were queued
 };

@@ -5,14 +5,14 @@
 
 namespace perch::sim {
 
-void ReceiveQueue::push(Endpoint from, Buffer datagram) {
+void ReceiveQueue::push(Endpoint from, Buffer datagram, uint8_t traffic_class) {
   if (queued_bytes_ + datagram.size() > buffer_bytes_) {
     ++drops_;
     return;
   }
   queued_bytes_ += datagram.size();
-  arrivals_.push_back({from, std::move(datagram), reader_.now()});
-  reader_.note_event();
+  arrivals_.push_back({from, std::move(datagram), reader_.now(), traffic_class});
+  if (traffic_class != runtime::kUnhurried) reader_.note_event();
 }
 
 size_t ReceiveQueue::choose_socket(Bytes datagram) const {
@@ -31,7 +31,7 @@ std::span<const Datagram> ReceiveQueue::receive() {
   while (!arrivals_.empty() && batch_.size() < runtime::UdpSocket::kBatch && bytes < batch_bytes_) {
     const Arrival& arrival = batch_.emplace_back(std::move(arrivals_.front()));
     arrivals_.pop_front();
-    received_.push_back({arrival.from, arrival.bytes});
+    received_.push_back({arrival.from, arrival.bytes, arrival.traffic_class});
     bytes += arrival.bytes.size();
   }
   queued_bytes_ -= bytes;

@@ -13,7 +13,10 @@ class ReceiveQueue final : public runtime::Port {
  public:
   explicit ReceiveQueue(Thread& reader) : reader_(reader) {}
 
-  void push(Endpoint from, Buffer datagram);
+  void push(Endpoint from, Buffer datagram, uint8_t traffic_class = 0);
+  [[nodiscard]] Duration waited(const Datagram& datagram) const {
+    return waited(static_cast<size_t>(&datagram - received_.data()));
+  }
 
   // Which of the sockets at this one's port gets the datagram.
   [[nodiscard]] size_t choose_socket(Bytes datagram) const;
@@ -37,6 +40,7 @@ class ReceiveQueue final : public runtime::Port {
     Endpoint from;
     Buffer bytes;
     Time at;
+    uint8_t traffic_class;
   };
 
   Thread& reader_;

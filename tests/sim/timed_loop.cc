@@ -77,10 +77,11 @@ void TimedLoop::receive(Socket socket, Endpoint from, Buffer datagram) {
   queues_.at(source)->push(from, std::move(datagram));
 }
 
-void TimedLoop::post(runtime::StreamId stream, std::function<void()> task) {
+void TimedLoop::post(runtime::StreamId stream, std::function<void()> task, bool wakes) {
   if (!tasks_.contains(stream)) turns_.push_back(stream);
   tasks_[stream].push_back(std::move(task));
-  thread_.note_event();
+  // The first of the others sets the longest wait.
+  if (wakes || !std::exchange(has_unhurried_streams_, true)) thread_.note_event();
 }
 
 void TimedLoop::run_round() {
@@ -102,9 +103,11 @@ void TimedLoop::run_round() {
 
 void TimedLoop::wait() {
   const Time now = thread_.now();
-  if (tasks_.empty())
-    thread_.sleep_until(now + gathering_.pause(*intake_, kLinger, round_at_, now, deadline_));
-  thread_.wait_for_event(tasks_.empty() && intake_->is_drained() ? deadline_ : Time{});
+  const bool has_tasks = !tasks_.empty();
+  if (!has_tasks) thread_.sleep_until(now + gathering_.pause(*intake_, kLinger, round_at_, now, deadline_));
+  const Time wake_at =
+      std::min(deadline_, has_unhurried_streams_ ? now + runtime::kLongestUnhurriedWait : kNever);
+  thread_.wait_for_event(!has_tasks && intake_->is_drained() ? wake_at : Time{});
 }
 
 void TimedLoop::run_tasks() {

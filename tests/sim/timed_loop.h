@@ -24,9 +24,15 @@ class TimedLoop {
   void set_stopped(bool stopped);
 
   void receive(runtime::Socket socket, Endpoint from, Buffer datagram);
+  void receive_unhurried(Endpoint from, Buffer datagram) {
+    queues_[runtime::Intake::kFabric]->push(from, std::move(datagram), runtime::kUnhurried);
+  }
+  [[nodiscard]] Duration waited(const Datagram& datagram) const {
+    return queues_[runtime::Intake::kFabric]->waited(datagram);
+  }
 
   // The tasks of one stream run in order, and streams take turns.
-  void post(runtime::StreamId stream, std::function<void()> task);
+  void post(runtime::StreamId stream, std::function<void()> task, bool wakes);
 
   void charge(Duration cpu) { thread_.charge(cpu); }
   void charge_message(size_t bytes);
@@ -62,6 +68,7 @@ class TimedLoop {
   std::optional<runtime::Intake> intake_;
   std::map<runtime::StreamId, std::deque<std::function<void()>>> tasks_;  // none is empty
   std::deque<runtime::StreamId> turns_;
+  bool has_unhurried_streams_ = false;
   Time deadline_{};
   Time round_at_{};
   Time polled_at_{};

@@ -49,9 +49,11 @@ void Underlay::send(Endpoint from, const Datagram& datagram) {
   if (drops_ && drops_(from.address, datagram)) return;
   const double duplication =
       stations_[from.address].weather.duplication + stations_[to.address].weather.duplication;
+  const bool is_unhurried = runtime::is_unhurried(datagram);
   for (int copies = random_.chance(duplication) ? 2 : 1; copies > 0; --copies) {
     timeline_.after(latency(from.address, to.address), [=, bytes = copy_of(datagram.bytes)]() mutable {
-      station->receive(from, to.port, std::move(bytes));
+      is_unhurried ? station->receive_unhurried(from, to.port, std::move(bytes))
+                   : station->receive(from, to.port, std::move(bytes));
     });
   }
 }
@@ -63,11 +65,12 @@ StreamId Underlay::connect(Ipv4Address from, Ipv4Address to) {
   return stream;
 }
 
-void Underlay::send(StreamId stream, Bytes message) {
+void Underlay::send(StreamId stream, Bytes message, bool is_hurried) {
   const auto end = ends_.find(stream);
   if (end == ends_.end() || end->second.closing) return;
   end->second.unsent.push_back(copy_of(message));
   end->second.unsent_bytes += message.size();
+  end->second.is_hurried |= is_hurried;
   pump_soon(stream);
 }
 
@@ -126,7 +129,11 @@ void Underlay::pump(StreamId stream) {
   if (far == ends_.end() || far->second.closing) return fail(stream, CloseReason::lost);
 
   end.unsent_bytes = 0;
-  for (Buffer& message : std::exchange(end.unsent, {})) remote.receive(other_end(stream), std::move(message));
+  const bool is_hurried = std::exchange(end.is_hurried, false);
+  for (Buffer& message : std::exchange(end.unsent, {})) {
+    is_hurried ? remote.receive(other_end(stream), std::move(message))
+               : remote.receive_unhurried(other_end(stream), std::move(message));
+  }
   if (!end.closing) return;
   ends_.erase(found);
   fail(other_end(stream), CloseReason::lost);

@@ -25,6 +25,12 @@ class Station {
 
   virtual void receive(Endpoint from, uint16_t port, Buffer datagram) = 0;
   virtual void receive(runtime::StreamId stream, Buffer message) = 0;
+  virtual void receive_unhurried(Endpoint from, uint16_t port, Buffer datagram) {
+    receive(from, port, std::move(datagram));
+  }
+  virtual void receive_unhurried(runtime::StreamId stream, Buffer message) {
+    receive(stream, std::move(message));
+  }
   virtual void receive_close(runtime::StreamId stream, runtime::CloseReason reason) = 0;
 };
 
@@ -60,7 +66,7 @@ class Underlay {
   void send(Endpoint from, const Datagram& datagram);
 
   runtime::StreamId connect(Ipv4Address from, Ipv4Address to);
-  void send(runtime::StreamId stream, Bytes message);
+  void send(runtime::StreamId stream, Bytes message, bool is_hurried = true);
   void close(runtime::StreamId stream);
   [[nodiscard]] bool is_connected(runtime::StreamId stream) const;
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const;
@@ -88,6 +94,7 @@ class Underlay {
     bool pumping = false;
     std::deque<Buffer> unsent;
     size_t unsent_bytes = 0;
+    bool is_hurried = false;  // any of that
   };
 
   static runtime::StreamId other_end(runtime::StreamId stream);

@@ -84,13 +84,13 @@ class Port {
     runtime::set_option(listener_, IPPROTO_TCP, TCP_DEFER_ACCEPT, 1);  // so that no turn is spent on nothing
     for (pollfd wanted{listener_.get(), POLLIN};; poll(&wanted, 1, -1)) {
       Descriptor socket = runtime::accept_tcp(listener_);
-      const uint32_t address = runtime::remote_address(socket).value;
+      const uint32_t address = runtime::remote_endpoint(socket).address.value;
       if (socket) handshakes_.add(address, std::move(socket));
     }
   }
 
   void serve(const Descriptor& socket) {
-    const uint32_t address = runtime::remote_address(socket).value;
+    const uint32_t address = runtime::remote_endpoint(socket).address.value;
     TlsRelay relay(*tls_, socket);
     note_waiting(address, socket.get());
     handshakes_.end_turn();

@@ -4,6 +4,8 @@
 #include "io/tables/lookups.h"
 #include "io/tables/orphaned_table.h"
 #include "ownership/timing.h"
+#include "runtime/round.h"
+#include "wire/ip_frame.h"
 
 namespace perch::io {
 namespace {
@@ -19,6 +21,7 @@ constexpr size_t kMaxPuntedBytesEach = kMaxHeldBytesEach / 2;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
+constexpr Duration kLongestBurst = kLongestHold / 2;
 
 // While the gate is overloaded.
 constexpr uint32_t kFramesInSpell = 32;
@@ -37,6 +40,23 @@ constexpr Duration kLongestWaitForOrder = 10ms;  // in the socket; half of the d
 
 // At one host. A link's window is 8 ms of work, and a host that is 32 ms behind still counts as heard.
 constexpr uint32_t kWindowsAtOneHost = 4;
+
+// After a full segment. Where ACKs take longer, a beat adds little to their time.
+constexpr Duration kAcksAwaitedFor = 100ms;
+
+bool may_wait_for_beat(Time now, const Customer& customer, const wire::Frame& frame) {
+  constexpr uint8_t kAck = 0x10;
+  constexpr uint8_t kPush = 0x08;
+  constexpr size_t kKeepaliveBytes = 19;
+  if (now < customer.sent_bulk_at + kAcksAwaitedFor) return false;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
+  Reader in(packet->payload);
+  in.take(12);  // ports and sequence numbers
+  const size_t data_bytes = packet->payload.size() - (in.u8() >> 4) * size_t{4};
+  return (in.u8() & ~kPush) == kAck && (data_bytes == 0 || data_bytes == kKeepaliveBytes);
+}
 
 void watch_backlog(Time now, Customer& customer) {
   customer.backlog_seen_at = now;
@@ -85,16 +105,16 @@ void Dispatcher::set_io_nodes(uint32_t count) {
     if (plane == Plane::control) return punt(now, customer, plane, frame);
     if (!customer.may_use_kernel) [[unlikely]]
       review(customer);
-    const bool must_wait = (has_had_its_share(customer) && load_.is_overloaded) || !customer.backlog.empty();
+    const bool must_wait = (has_had_its_share(customer) && is_far_behind_) || !customer.backlog.empty();
     return must_wait ? hold(now, customer, frame) : tables_.add(now, customer, circuit, frame);
   }
   if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
   const bool must_wait = customer.steering == Kind::hold ||
-                         (plane == Plane::data && (!customer.backlog.empty() || !takes_data(now, customer) ||
-                                                   must_go_by_table(customer) ||
-                                                   (load_.is_overloaded && has_had_its_share(customer))));
-  must_wait ? hold(now, customer, frame) : pass_on(customer, plane, frame);
+                         (plane == Plane::data &&
+                          (!customer.backlog.empty() || !takes_data(now, customer) ||
+                           must_go_by_table(customer) || (is_far_behind_ && has_had_its_share(customer))));
+  must_wait ? hold(now, customer, frame) : pass_on(now, customer, plane, frame);
 }
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
@@ -232,15 +252,14 @@ bool Dispatcher::has_had_its_share(Customer& customer) const {
 void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
   if (plane == Plane::data && customer.steering == Kind::open && owes_lookups(customer))
     send_lookups(now, fabric_, customer, frame);
-  pass_on(customer, plane, frame);
+  pass_on(now, customer, plane, frame);
 }
 
-void Dispatcher::pass_on(Customer& customer, Plane plane, const wire::Frame& frame) {
-  if (customer.steering == Kind::open) {
-    if (plane == Plane::data) customer.target.link->add_work(work_factor_ * customer.attachment.acl_cost());
-    customer.count_received(frame);
-  }
-  send(customer, frame);
+void Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering != Kind::open) return send(customer, frame);
+  if (plane == Plane::data) customer.target.link->add_work(work_factor_ * customer.attachment.acl_cost());
+  customer.count_received(frame);
+  send(customer, frame, plane == Plane::data || !may_wait_for_beat(now, customer, frame));
 }
 
 [[gnu::noinline]] void Dispatcher::answer_for_absent_owner(Time now, Customer& customer,
@@ -255,11 +274,12 @@ void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& fr
   steer(now, customer, *customer.attachment.find_circuit(frame.port.vni), Plane::control, frame);
 }
 
-void Dispatcher::send(const Customer& customer, const wire::Frame& frame) {
+void Dispatcher::send(const Customer& customer, const wire::Frame& frame, bool is_hurried) {
   const Customer::Target& target = customer.target;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
-  const MutableBytes room =
-      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  const wire::RecordHeader header{kind, customer.id, target.epoch, frame.port};
+  const MutableBytes room = is_hurried ? fabric_.add(*target.link, header, frame.bytes.size())
+                                       : fabric_.add_unhurried(*target.link, header, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
 }
 
@@ -269,16 +289,18 @@ void Dispatcher::send(const Customer& customer, const wire::Frame& frame) {
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold && !customer.goes_by_table;
   customer.offered = std::clamp(customer.offered, allowance(), allowance() + kLongestSurplus) + 1;
-  if (!load_.is_overloaded || before == 0 || is_handover) {
-    customer.is_shed = false;
-    watch_backlog(now, customer);
-  } else if (now - customer.backlog_seen_at > fabric_.stretched(kShedAfter)) {
-    customer.is_shed |= before > customer.backlog_seen_bytes;
-    watch_backlog(now, customer);
-  }
-  if (customer.is_shed && before >= kModestBytes) return drop(Drop::overload);
   size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
   if (!is_handover && customer.attachment.acl_cost() != 0) limit = std::min(limit, kMaxBytesBehindWindow);
+  if (!load_.is_overloaded || before == 0 || is_handover) {
+    customer.shed_from = SIZE_MAX;
+    watch_backlog(now, customer);
+  } else if (now - customer.backlog_seen_at > fabric_.stretched(kShedAfter)) {
+    const bool is_old = now - customer.backlog.since() > kLongestBurst;
+    if (before >= limit / 8 * 7 || (is_old && before > customer.backlog_seen_bytes))
+      customer.shed_from = std::min(customer.shed_from, before);
+    watch_backlog(now, customer);
+  }
+  if (before >= std::max(customer.shed_from, kModestBytes)) return drop(Drop::overload);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
     return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
@@ -301,6 +323,8 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
+  is_far_behind_ = load_.is_overloaded && load_.is_behind &&
+                   now - network_.drained_at(runtime::Socket::outside) > kLongestSpell;
   excuse_stall(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
   release_punted(now);
@@ -327,7 +351,8 @@ bool Dispatcher::is_heavy(const Customer& customer) const {
 
 Time Dispatcher::release(Time now) {
   // Each round ends with a datagram to each peer, so where those are dear the rounds must not get short.
-  const Duration slice = std::max(kReleaseSlice, fabric_.linger() / 6);
+  const Duration slice =
+      std::max(load_.is_behind ? kReleaseSlice : runtime::kPortSlice, fabric_.linger() / 6);
   const Time until = load_.is_overloaded ? network_.now() + slice : kNever;
   bool is_time_up = false;
   const bool serves_heavy =
@@ -362,6 +387,10 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
 
   const Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.frames.bytes();
+  // A shed backlog is shortened by degrees, until its frames are in time and it has room for a handover.
+  if (customer.shed_from != SIZE_MAX &&
+      (now - block.since > kLongestBurst || customer.shed_from > kMaxBytesBehindWindow))
+    customer.shed_from -= std::min(customer.shed_from, block.frames.bytes() / (useless ? 1 : 2));
   Backlog kept;  // a block can be more work than a whole window
   readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
@@ -369,7 +398,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
       return plane == Plane::data ? tables_.add(now, customer, circuit, frame)
                                   : punt(now, customer, plane, frame);
     plane == Plane::data && !takes_data(now, customer) ? kept.push(block.since, frame)
-                                                       : pass_on(customer, plane, frame);
+                                                       : pass_on(now, customer, plane, frame);
   });
   tables_.run(now);
   held_bytes_ += kept.bytes();

@@ -8,6 +8,9 @@
 // customer is *left to its owner* while that is heard and has all its routes, and goes by its table
 // otherwise.
 //
+// Nobody waits for a keepalive, or for an ACK unless the sandbox has lately sent in bulk. Those are most of
+// all control frames, and each host gets them together, on the gate's beat.
+//
 // A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
 // handover holds frames in the same way, and so does an owner that is in doubt, as what is sent to a host
@@ -17,11 +20,12 @@
 // the more so in a site of many gates. The frames then wait here, and not in the host's socket ahead of
 // heartbeats.
 //
-// An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
-// it has read everything or for 20 ms, a customer may pass only a few frames. The rest take turns in the
-// backlogs, for the time that reading leaves. A *heavy* customer, whose backlog is long and is offered more
-// than those few frames in each round, has fewer turns. A customer whose backlog grows although it has its
-// turns is *shed*: it keeps only a short one.
+// An overloaded gate must read on, as its socket would drop blindly. To queue a frame here costs more than
+// to forward it, so it does that only once frames wait long in the socket. Then in each *spell*, which lasts
+// until it has read everything or for 20 ms, a customer may pass only a few frames. The rest take turns in
+// the backlogs, for the time that reading leaves. A *heavy* customer, whose backlog is long and is offered
+// more than those few frames in each round, has fewer turns. A customer whose backlog is old, and grows
+// although it has its turns, is *shed*: the backlog grows no more, so only the excess is lost.
 
 #include "io/customer.h"
 #include "io/datapath/table_forwarder.h"
@@ -40,6 +44,11 @@ class Dispatcher final : private TableForwarder::Listener {
   // The frame's bytes must last until finish_group().
   void steer(Time now, Customer& customer, const Circuit& circuit, Plane plane, const wire::Frame& frame);
   void finish_group(Time now) { tables_.run(now); }
+
+  static void note_segment_sent(Time now, Customer& customer, Bytes frame) {
+    constexpr size_t kBulkBytes = 536;  // a full segment's at least
+    if (frame.size() >= kBulkBytes) customer.sent_bulk_at = now;
+  }
 
   void hold(Time now, Customer& customer, const wire::Frame& frame);
 
@@ -82,9 +91,9 @@ class Dispatcher final : private TableForwarder::Listener {
   void readmit(Customer& customer, const wire::FrameQueue& frames, auto visit);
   bool takes_data(Time now, const Customer& customer);
   bool has_had_its_share(Customer& customer) const;
-  void pass_on(Customer& customer, Plane plane, const wire::Frame& frame);
+  void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
-  void send(const Customer& customer, const wire::Frame& frame);
+  void send(const Customer& customer, const wire::Frame& frame, bool is_hurried = true);
   void excuse_stall(Time now);
   [[nodiscard]] uint64_t allowance() const;
   [[nodiscard]] bool is_heavy(const Customer& customer) const;
@@ -102,7 +111,8 @@ class Dispatcher final : private TableForwarder::Listener {
   std::vector<Customer*> in_review_;  // those whose path may be about to change
   std::optional<Time> drained_at_;    // as of this round, once asked
 
-  runtime::Load load_;  // as of the last round
+  runtime::Load load_;          // as of the last round
+  bool is_far_behind_ = false;  // likewise
   uint32_t spell_ = 0;
   Time ran_at_{};
   Time woke_at_{};  // from its last stall

@@ -69,8 +69,7 @@ struct ForwardingState {
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
   bool relays_backlog = false;        // to `target`, although the steering is closed
-  bool is_shed = false;               // see dispatcher.h
-  bool is_owner_in_doubt = false;     // likewise
+  bool is_owner_in_doubt = false;     // see dispatcher.h
   bool goes_by_table = false;         // likewise
   bool may_use_kernel = false;        // likewise
   bool is_left_to_owner = false;      // likewise
@@ -87,7 +86,8 @@ struct ForwardingState {
   uint64_t offered = 0;    // to its backlog, on the scale of Dispatcher::allowance()
   Time backlog_seen_at{};  // since then it has waited for nothing but the gate's time
   size_t backlog_seen_bytes = 0;
-  Time relayed_until{};  // an earlier gate may be relaying
+  size_t shed_from = SIZE_MAX;  // bytes of backlog
+  Time relayed_until{};         // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
   CircuitCounters counters;
@@ -98,6 +98,7 @@ struct ForwardingState {
   Backlog punted;  // see dispatcher.h
   Time inspected_until{};
   Time sampled_until{};
+  Time sent_bulk_at{};  // see dispatcher.h
 };
 
 }  // namespace perch::io

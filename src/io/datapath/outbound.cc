@@ -83,6 +83,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (header.kind == wire::RecordKind::frame &&
       customer.sessions.note_sent(customer.attachment, {header.port, frame}))
     customer.bfd_grace.note_sent(now, {header.port, frame});
+  if (wire::is_segment(header.kind)) Dispatcher::note_segment_sent(now, customer, frame);
   if (wire::is_segment(header.kind) && customer.attachment.is_border())
     customer.sessions.note_border_segment({header.port, frame});
   if (const Circuit* removed = may_use_removed_way(leaver, frame) ? removed_way(leaver) : nullptr)
