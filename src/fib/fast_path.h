@@ -8,6 +8,7 @@
 //
 // decide() takes the steps in turn. User space takes each for a whole group of frames; see batch.h.
 
+#include "fib/fetch_ahead.h"
 #include "fib/policer.h"
 
 namespace perch::fib {
@@ -190,7 +191,9 @@ PERCH_FIB_INLINE bool is_from_usual_switch(const CircuitRecord& in, const Packet
 
 template <class Memory>
 PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
-  const Ref pe = find(memory, vrf.table.pes, ipv4_key(p.tunnel_source));
+  const Ref pes = p.vrf + __builtin_offsetof(VrfRecord, table.pes);
+  Ref pe = is_pe_key(p.tunnel_source) ? find_cached(memory, p, pes, p.tunnel_source).value : 0;
+  if (pe == 0) pe = find(memory, vrf.table.pes, ipv4_key(p.tunnel_source));
   return (pe != 0 && p.now < once(memory.template at<PeRecord>(pe).known_until)) ||
          find(memory, vrf.configured_pes, ipv4_key(p.tunnel_source)) != 0;
 }
@@ -207,8 +210,6 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   const u8* ether_type = frame.template peek<sizeof(u16)>(wire::kTagsAt + p.tag_bytes);
   if (p.in == 0 || in.vni != p.vni || ethernet == nullptr || ether_type == nullptr) return Verdict::punt;
   p.vrf = in.vrf;
-  fetch_early<192>(memory, p.vrf);
-  fetch_early<1>(memory, in.traffic + p.lane * kLaneStride);
   const VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
   p.own_mac = once(vrf.mac);
   p.source_mac = get_mac(ethernet + 6);
@@ -258,6 +259,14 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
 template <class Memory>
 PERCH_FIB_INLINE Ref routes_of(const Memory& memory, const Packet& p) {
   return of_family(memory.template at<VrfRecord>(p.vrf).table.routes, p);
+}
+
+template <class Memory>
+PERCH_FIB_INLINE void find_route(const Memory& memory, Packet& p) {
+  const Ref ipv4_routes = p.vrf + __builtin_offsetof(VrfRecord, table.routes);
+  if (p.is_ipv6 == 0) p.route = find_cached(memory, p, ipv4_routes, route_key(p.destination.high >> 32));
+  if (p.route.value == 0) p.route = longest_match(memory, routes_of(memory, p), p.destination, kKeyBits);
+  fetch_exit(memory, p.route.value, p.lane);
 }
 
 // --- Step 4: the flow's next hop. Sets `hop`.
@@ -499,7 +508,7 @@ PERCH_FIB_INLINE Verdict decide(const Memory& memory, const Frame& frame, Packet
   classify(memory, frame, p);
   p.verdict = admit(memory, frame, p);
   if (p.verdict != Verdict::undecided) return p.verdict;
-  p.route = longest_match(memory, routes_of(memory, p), p.destination, kKeyBits);
+  find_route(memory, p);
   choose_hop(memory, p);
   return p.verdict = forward(memory, p);
 }

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/time.h"
-#include "fib/arena.h"
 #include "fib/counts.h"
+#include "fib/route_cache_writer.h"
 #include "wire/switch_mtus.h"
 
 namespace perch::fib {
@@ -91,6 +91,7 @@ class Fib {
   Arena arena_;
   Arena overflow_{arena_, {}};
   Account shared_{arena_};
+  RouteCacheWriter route_cache_{arena_};
   std::function<void(Endpoint)> on_switch_;
   wire::SwitchMtus mtus_;
   Counts totals_;

@@ -3,9 +3,8 @@
 // The records of a gate's forwarding tables. They lie in one block of memory and name each other by offset,
 // so the I/O node and its kernel programs can map the same block.
 //
-// This file, trie.h, packet.h, filters.h, policer.h, fast_path.h, fair_share.h and rewrite.h are also
-// compiled for BPF, so they include no library. They reach the block through a `Memory`, which has `template
-// <class T> T& at(Ref) const`.
+// This file and those that decide a packet (see README.md) are also compiled for BPF, so they include no
+// library. They reach the block through a `Memory`, which has `template <class T> T& at(Ref) const`.
 //
 // There is one writer. It changes a word in place, or else builds a new record and then stores its Ref.
 // Readers load such a word with once(). README.md says when memory is reused.
@@ -50,6 +49,8 @@ struct alignas(64) Root {
   Ref cores_by_mac;     // the same, for each customer's end of the core circuit
   Ref circuit_cache;    // of Refs to some of both, which spares a walk of the tries; see cache_slot()
   u32 circuit_cache_mask;
+  Ref route_cache;  // of CacheEntry, or zero; see route_cache.h
+  u32 route_cache_mask;
   u32 zero;
 };
 inline constexpr Ref kLeasesAt = sizeof(Root);  // Nanos for each grantor: until when its grant lasts
@@ -220,7 +221,12 @@ struct Hop {
 
 struct GroupRecord {
   u64 best;  // a Hop
-  u64 own;   // see Group::own_next_hops
+
+  // Where `best` led when it was set, as a hint; see fetch_ahead.h.
+  Ref usual_exit;  // a CircuitRecord
+  Ref usual_traffic;
+
+  u64 own;  // see Group::own_next_hops
 
   // The writer's.
   u32 references;
@@ -325,7 +331,8 @@ struct alignas(64) VrfRecord {
   u64 counting_lanes;  // see lane_bit()
   u32 has_dropped;
 
-  Ref shares;  // of lane zero
+  Ref shares;    // of lane zero
+  u32 cache_id;  // that its entries in the route cache have; zero while it may have none
 
   // Written by all lanes.
   alignas(64) Bucket data;

@@ -116,12 +116,13 @@ void Table::set_pe(Time now, const Pe& pe) {
       until > now
           ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes, leaving, generation_})
           : 0;
-  const Ref before = TrieWriter(account_, record_->pes).set(KeyPrefix::of(pe.address), entry);
-  if (before != 0) account_.retire(before, sizeof(PeRecord));
+  write_pe(KeyPrefix::of(pe.address), entry);
 }
 
-void Table::remove_pe(const KeyPrefix& address) {
-  account_.retire(TrieWriter(account_, record_->pes).set(address, 0), sizeof(PeRecord));
+void Table::write_pe(const KeyPrefix& address, Ref record) {
+  const Ref before = TrieWriter(account_, record_->pes).set(address, record);
+  if (is_installed()) cache_.forget_pe(circuits_.vrf(), {static_cast<uint32_t>(address.key.high >> 32)});
+  if (before != 0) account_.retire(before, sizeof(PeRecord));
 }
 
 void Table::set_group(const Group& group) {
@@ -133,6 +134,9 @@ void Table::set_group(const Group& group) {
   const Hop best = add_hops(group.next_hops);
   publish(record.own, best.kind() == Hop::backbone ? add_hops(group.own_next_hops).word : best.word);
   publish(record.best, best.word | (group.allows_transit ? Hop::kAllowsTransit : 0));
+  const Ref exit = best.ref() != 0 ? account_.at<Adjacency>(path_of(account_, best, 0).ref()).circuit : 0;
+  publish(record.usual_exit, exit);
+  publish(record.usual_traffic, exit != 0 ? account_.at<CircuitRecord>(exit).traffic : 0);
   release_hops_of(before);
 }
 
@@ -153,7 +157,9 @@ void Table::write_route(Family family, const KeyPrefix& prefix, Ref group) {
     ++account_.at<GroupRecord>(group).references;
     ++routes_;
   }
-  if (const Ref before = TrieWriter(account_, record_->routes[raw(family)]).set(prefix, group); before != 0) {
+  const Ref before = TrieWriter(account_, record_->routes[raw(family)]).set(prefix, group);
+  if (family == Family::ipv4 && before != group && is_installed()) cache_.forget_route(circuits_.vrf(), prefix);
+  if (before != 0) {
     --routes_;
     release_group(before);
   }

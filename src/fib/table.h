@@ -18,7 +18,7 @@ class Table {
   // One entry of an update allocates no more.
   static constexpr size_t kMaxEntryBytes = 64 << 10;
 
-  Table(Arena& arena, const Circuits& circuits) : account_(arena), circuits_(circuits) {}
+  Table(Arena& arena, RouteCacheWriter& cache, const Circuits& circuits) : account_(arena), cache_(cache), circuits_(circuits) {}
   Table(const Table&) = delete;
 
   // `has_room` is asked before each entry that may add to the table.
@@ -80,7 +80,8 @@ class Table {
   void set_group(const Group& group);
   [[nodiscard]] bool set_route(const Route& route);
   void write_route(Family family, const KeyPrefix& prefix, Ref group);
-  void remove_pe(const KeyPrefix& address);
+  void write_pe(const KeyPrefix& address, Ref record);
+  void remove_pe(const KeyPrefix& address) { write_pe(address, 0); }
   Hop add_hops(const std::vector<NextHop>& next_hops);
   void release_hops(Hop hops);
   void release_hops_of(const GroupRecord& group);
@@ -106,6 +107,7 @@ class Table {
   bool read_last_routes(Family family, Bookmark& at, Update& page);
 
   Account account_;
+  RouteCacheWriter& cache_;
   const Circuits& circuits_;
   Adjacencies adjacencies_{account_, circuits_};
   TableRecord aside_{};

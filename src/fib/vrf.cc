@@ -24,6 +24,7 @@ Vrf::~Vrf() {
 }
 
 bool Vrf::configure(const config::Router& config) {
+  fib_.route_cache_.stop(circuits_.vrf());  // as its MAC address may change
   if (!circuits_.configure(config)) {
     clear();
     return false;
@@ -31,6 +32,7 @@ bool Vrf::configure(const config::Router& config) {
   refresh();
   fib_.arena_.wait_for_lanes();
   circuits_.free_removed();
+  publish_stages();
   return true;
 }
 
@@ -78,13 +80,14 @@ void Vrf::refresh() {
 void Vrf::begin_table() {
   fib_.discard(std::move(next_table_));
   if (!make_room(Table::kMaxEntryBytes, /*is_limited=*/false)) return clear();  // so apply() will fail
-  next_table_ = std::make_unique<Table>(fib_.arena_, circuits_);
+  next_table_ = std::make_unique<Table>(fib_.arena_, fib_.route_cache_, circuits_);
   if (has_overflowed_) next_table_->overflow_into(fib_.overflow_);
   next_table_->refresh();
 }
 
 void Vrf::commit_table() {
   if (!next_table_) return;
+  fib_.route_cache_.stop(circuits_.vrf());
   next_table_->install(record_.table, table_.get());
   fib_.discard(std::exchange(table_, std::move(next_table_)));
   publish_stages();
@@ -167,6 +170,8 @@ void Vrf::publish_stages() {
   const uint32_t stages = is_usable_ && table_ ? allowed : 0;
   if (stages != before) publish(record_.stages, stages);
   if ((before & ~stages) != 0) fib_.arena_.wait_for_lanes();
+  RouteCacheWriter& cache = fib_.route_cache_;
+  (stages >> raw(Stage::kernel) & 1) != 0 ? cache.start(circuits_.vrf()) : cache.stop(circuits_.vrf());
 }
 
 // A lane that sees a part of the change sees the earlier of the two deadlines.

@@ -105,6 +105,25 @@ PERCH_INLINED fib::Match longest_match(const Tables& /*memory*/, Ref root, fib::
   return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
 }
 
+// As perch_longest_match().
+PERCH_GLOBAL_FUNCTION uint64_t perch_fill_cache(DecisionWords* words, uint32_t trie, uint32_t key, uint32_t id) {
+  if (words == nullptr) return 0;
+  const Tables memory;
+  if (!memory) return 0;
+  const fib::Match match = fib::fill_cache(memory, packet_in(words), trie, key, id);
+  return uint64_t{match.length} << 32 | match.value;
+}
+
+PERCH_INLINED fib::Match fill_cache(const Tables& /*memory*/, const Packet& p, Ref trie, uint32_t key, uint32_t id) {
+  const uint64_t match = perch_fill_cache(words_of(p), trie, key, id);
+  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
+}
+
+PERCH_GLOBAL_FUNCTION int perch_fetch_ahead(uint64_t own_mac, uint32_t destination, uint32_t pe, uint64_t vni, uint32_t lane) {
+  if (const Tables memory; memory) fib::fetch_ahead(memory, {own_mac, destination, pe}, vni, lane);
+  return 0;
+}
+
 // Linux 6.1 refuses a function that may take over 8,192 branches.
 inline constexpr uint32_t kRulesInACall = 32;
 
@@ -199,7 +218,7 @@ PERCH_GLOBAL_FUNCTION int perch_forward(DecisionWords* words) {
   const Tables memory;
   if (!memory) return static_cast<int>(Verdict::punt);
   Packet& p = packet_in(words);
-  p.route = longest_match(memory, fib::routes_of(memory, p), p.destination, fib::kKeyBits);
+  fib::find_route(memory, p);
   fib::choose_hop(memory, p);
   return static_cast<int>(fib::forward(memory, p));
 }

@@ -1,0 +1,67 @@
+# A cache of routes in the kernel
+
+Topic: packets. The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a third off its time. A cache of hints took off a tenth.
+
+## The problem
+
+[The roofline](ten-million.md#the-roofline) had shown that the program waits for memory. By the samples at each instruction, a packet of that gate spent 1,400 of 1,640 ns in the program on loads:
+
+| waiting for | ns |
+| --- | --- |
+| the tries of routes and PEs, and the PE's record | 520 |
+| the slot, the circuit that it came by, and the customer's record | 300 |
+| the group | 120 |
+| the adjacencies | 170 |
+| the circuit that it leaves by | 105 |
+| counters | 145 |
+
+Loads that overlap are not free. With small pages, on that machine:
+
+| spread over | one load | 4 at once | 16 at once |
+| --- | --- | --- | --- |
+| 1 MB | 21 ns | 25 | 56 |
+| 16 MB | 171 | 206 | 405 |
+| 64 MB | 247 | 240 | 479 |
+
+So a design must touch fewer lines, and not only touch them sooner, and its own memory must be small.
+
+## The options
+
+One program held several designs, changed between them every 67 ms, and timed each packet. That is the only way in which a tenth showed on a machine with a load of 35 to 90.
+The traffic was the lab's, with skewed customers and prefixes. Each row is one run, in ns for a packet, of which about 50 go to the timing.
+
+| hints (`experiments/hints`) | 417 customers of 28 circuits | 61 of 4, one with 300,000 routes |
+| --- | --- | --- |
+| none | 1,282 | 653 |
+| a group names its exit and the exit's counters | 1,211 | 662 |
+| and a line of hints for each customer | 1,171 | 707 |
+| and one for each /16 | 1,154 | 777 |
+| and one for each /24 in place of that, found for 77% and 92% of packets | 1,143, 1,132 | 839, 826 |
+
+Hints leave every line to be read and every instruction to be run, and add some of their own. Where the tables are mostly in the processor's cache they only cost.
+
+| answers, in a busier hour | 417 customers of 28 circuits |
+| --- | --- |
+| none | 1,787 |
+| a group names its exit and the exit's counters | 1,680 |
+| that, without the early loads of a branch's four lines | 1,811 |
+| that, with a cache of the tries' answers, found for 81% | 1,468 |
+| **and all loaded in three rounds** | 1,230 |
+
+| not built | why |
+| --- | --- |
+| a flat table of all /24s, filled by the writer | 56 MB for a full table in place of 7, and a default route would repaint it. |
+| a cache of the whole outcome | Every change of a circuit, an ACL, a neighbour or a lease would have to find its entries, and a second text would decide packets. It would save two lines, and no round. |
+| one generation for each customer, raised by any change | A full table changes 2,500 times a second, so only its few busiest prefixes would ever be found. |
+
+## Why it is never wrong
+
+An entry stands for one call of `longest_match`, and for nothing after it. Only a change to that trie can outdate it.
+
+- The writer clears the slots of a prefix that has changed, up to 4,096 for a /12. For a shorter prefix, a new table or a new config, the customer gets a new id.
+- A lane that has walked the old trie could store its answer after that. So it reserves the slot first, and stores only if the reservation stands, as with memcached's leases.
+- A /24 that holds longer prefixes gets an entry which says so, and its packets walk the trie.
+
+`tests/fib/route_cache_test.cc` has these, with lanes that race the writer. `KernelAndUserSpace` compares the kernel, with its cache, to the same text in user space.
+
+**Limits.** IPv6 is not cached: a /48, an id and a value do not fit in the one word that BPF can store at once. User space has no cache, as it overlaps the misses of 32 packets.
