@@ -5,12 +5,15 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/prefetch.h"
+
 namespace perch::lab {
 namespace {
 
 constexpr size_t kSteps = 16;  // buckets for each doubling
 
-size_t bucket_of(uint64_t micros) {
+size_t bucket_of(Duration sample) {
+  const auto micros = static_cast<uint64_t>(std::max(sample, Duration{}) / 1us);
   if (micros < kSteps) return micros;
   const size_t shift = std::bit_width(micros) - std::bit_width(kSteps);
   return shift * kSteps + (micros >> shift);
@@ -23,8 +26,12 @@ Duration upper_edge(size_t bucket) {
 
 }  // namespace
 
+void Histogram::prefetch(Duration sample) const {
+  if (const size_t bucket = bucket_of(sample); bucket < buckets.size()) prefetch_line(&buckets[bucket]);
+}
+
 void Histogram::add(Duration sample) {
-  const size_t bucket = bucket_of(static_cast<uint64_t>(std::max(sample, Duration{}) / 1us));
+  const size_t bucket = bucket_of(sample);
   if (bucket >= buckets.size()) buckets.resize(bucket + 1);
   ++buckets[bucket];
   max = std::max(max, sample);

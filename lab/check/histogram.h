@@ -13,6 +13,7 @@ struct Histogram {
   Duration max{};
 
   void add(Duration sample);
+  void prefetch(Duration sample) const;  // for add()
   void merge(const Histogram& other);
 
   [[nodiscard]] uint64_t count() const;

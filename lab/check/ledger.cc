@@ -15,6 +15,10 @@ constexpr size_t kRememberedFlows = 1 << 13;
 constexpr size_t kMaxSuspects = 1 << 20;
 constexpr size_t kMaxDescribedSuspects = 1 << 14;
 
+uint64_t flow_hash(const SentPacket& packet) {
+  return mix(mix(packet.destination.bits) + (uint64_t{packet.customer} << 32 | packet.sender));
+}
+
 void raise(Duration& worst, Duration value) { worst = std::max(worst, value); }
 
 std::string exit_name(const Plan& plan, Exit exit) {
@@ -79,7 +83,7 @@ void Ledger::arrived(Time now, const Arrival& arrival) {
 void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
   entry.arrived = now;
   entry.arrival_number = arrivals_++;
-  if (entry.apart) return;
+  if (entry.apart || plan_.scenario().load.framing != LoadFraming::bundled) return;  // see is_reordered()
   uint64_t& highest = flow_of(entry).highest[entry.entry % kReflectors * 3 + arrival.at_switch];
   entry.overtaken = arrival.number < highest;
   highest = std::max(highest, arrival.number);
@@ -151,6 +155,7 @@ bool Ledger::close(Time now, size_t most) {
   }
   while (!open_.empty() && (open_.front().arrived != kNever || now >= open_.front().at + kPacketPatience)) {
     if (most-- == 0) return false;
+    prefetch_for_closing();
     close(open_.front());
     open_.pop_front();
     ++first_open_;
@@ -165,6 +170,18 @@ bool Ledger::close(Time now, size_t most) {
     has_lapsed(suspect) ? acquit(suspect) : convict(suspect);
   }
   return true;
+}
+
+// With many customers, little of what a packet counts in is in the cache.
+void Ledger::prefetch_for_closing() {
+  constexpr size_t kAhead = 8;
+  if (open_.size() <= kAhead) return;
+  const Entry& later = open_[kAhead];
+  recorder_.prefetch_figures(later.customer);
+  prefetch_line(&flow_of(later));
+  if (!flow_ends_.empty()) prefetch_object(flow_ends_[flow_hash(later) % kRememberedFlows]);
+  const Entry& sooner = open_[kAhead / 2];
+  recorder_.prefetch_delay(sooner.customer, sooner.arrived - sooner.at);
 }
 
 void Ledger::close(const Entry& entry) {
@@ -183,7 +200,7 @@ void Ledger::close(const Entry& entry) {
 // two switches take one way.
 bool Ledger::is_reordered(const Entry& entry) {
   if (plan_.scenario().load.framing == LoadFraming::bundled) return entry.overtaken;
-  const uint64_t flow = mix(mix(entry.destination.bits) + (uint64_t{entry.customer} << 32 | entry.sender));
+  const uint64_t flow = flow_hash(entry);
   flow_ends_.resize(kRememberedFlows);
   const FlowEnd earlier =
       std::exchange(flow_ends_[flow % kRememberedFlows], {flow, entry.arrived, entry.arrival_number});

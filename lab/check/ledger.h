@@ -138,6 +138,7 @@ class Ledger {
   bool judge(const Suspect& suspect, bool last_chance);
   void acquit(const Suspect& suspect);
   void convict(const Suspect& suspect);
+  void prefetch_for_closing();
   void close(const Entry& entry);
   bool is_reordered(const Entry& entry);
   void close_counted(const Entry& entry);

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/prefetch.h"
 #include "lab/check/record.h"
 #include "lab/check/relay_stalls.h"
 
@@ -39,6 +40,14 @@ class Recorder {
     change(windows_[window_at(at)][its.site]);
   }
 
+  // For a packet that is soon to be noted. The second reads what the first fetches.
+  void prefetch_figures(CustomerIndex customer) const {
+    if (const Entry* its = customers_[customer].get()) prefetch_between(its, &its->figures.probe_interval);
+  }
+  void prefetch_delay(CustomerIndex customer, Duration delay) const {
+    if (const Entry* its = customers_[customer].get()) its->figures.delay.prefetch(delay);
+  }
+
   // Counts it, and calls `evidence()` for its text if that is still worth keeping.
   template <class Evidence>
   void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence, uint64_t count = 1,
@@ -66,8 +75,8 @@ class Recorder {
  private:
   struct Entry {
     uint32_t site = 0;
-    Figures figures;
     std::vector<std::pair<Time, Time>> floods;
+    Figures figures;
     std::array<std::optional<size_t>, 2> last_loss;  // by direction; these index the record's lists
     std::array<std::optional<size_t>, 2> last_gap;
     std::optional<size_t> open_outage;

@@ -17,34 +17,48 @@ using namespace ebpf;
 
 constexpr uint32_t kFrameHeadBytes = UdpHeaders::kBytes + kHeadBytes;
 
+// Calls `copy(in_frame, in_head)` for each word of a datagram's head. Its last words may overlap the first, as
+// a loop over its length would be mispredicted.
+PERCH_INLINED bool copy_head(xdp_md* context, uint32_t bytes, uint8_t* head, auto copy) {
+  constexpr uint32_t kRestBytes = kHeadBytes - kLeastDatagramBytes;
+  const uint64_t rest_at = opaque<uint64_t>((bytes < kHeadBytes ? bytes : kHeadBytes) - kRestBytes);
+  if (rest_at > kLeastDatagramBytes) return false;
+  uint8_t* first = bytes_at<kLeastDatagramBytes>(context, UdpHeaders::kBytes);
+  uint8_t* rest = bytes_at<kRestBytes>(context, UdpHeaders::kBytes + rest_at);
+  if (first == nullptr || rest == nullptr) return false;
+  const auto word = [](uint8_t* at) -> uint64_t& { return *reinterpret_cast<uint64_t*>(at); };
+#pragma unroll
+  for (uint32_t at = 0; at < kLeastDatagramBytes; at += 8) copy(word(first + at), word(head + at));
+#pragma unroll
+  for (uint32_t at = 0; at < kRestBytes; at += 8) copy(word(rest + at), word(head + rest_at + at));
+  return true;
+}
+
 // Makes the queue's next packet out of a frame that has served its purpose.
 PERCH_INLINED int reuse(xdp_md* context, Settings& card, uint64_t queue, uint32_t frame_bytes,
                         bool was_labelled) {
   Batch& batch = card.batches[opaque(queue) & (kMostQueues - 1)];
   const uint32_t place = shared(batch.sent);
   if (place == shared(batch.added)) return XDP_DROP;
-  const Slot* slot = element_of<Slot>(&slots, shared(batch.slots[place & (kMostInBatch - 1)]));
+  Slot* slot = element_of<Slot>(&slots, shared(batch.slots[place & (kMostInBatch - 1)]));
   if (slot == nullptr) return XDP_DROP;
 
   // The customer's packet keeps its place in the buffer, or the headroom would drift away. A tail grows by
   // zeros.
   const int shift = (was_labelled - Slot::flag_in(slot->word)) * static_cast<int>(kLabelledBytes);
   const uint32_t bytes = UdpHeaders::kBytes + slot->bytes();
-  const uint32_t written_bytes = bytes < kFrameHeadBytes ? kFrameHeadBytes : bytes;
+  const int growth = static_cast<int>(bytes - frame_bytes + shift);
   if ((shift != 0 && helper<BPF_FUNC_xdp_adjust_head>(context, shift) != 0) ||
-      helper<BPF_FUNC_xdp_adjust_tail>(context, static_cast<int>(written_bytes - frame_bytes + shift)) != 0 ||
+      (growth != 0 && helper<BPF_FUNC_xdp_adjust_tail>(context, growth) != 0) ||
       __sync_val_compare_and_swap(&batch.sent, place, place + 1) != place)
     return XDP_DROP;
-  uint8_t* frame = bytes_at<kFrameHeadBytes>(context, 0);
+  uint8_t* frame = bytes_at<UdpHeaders::kBytes>(context, 0);
   if (frame == nullptr) return XDP_DROP;
   const UdpHeaders headers(frame);
   headers.write({card.switch_mac, swap32(card.first_switch + slot->switch_number()), swap16(slot->stamp())},
                 {card.node_mac, swap32(card.node_address), swap16(card.vxlan_port)}, bytes, 0);
-#pragma unroll
-  for (uint32_t at = 0; at < kHeadBytes; at += 8)
-    headers.at<uint64_t>(UdpHeaders::kBytes + at) = *reinterpret_cast<const uint64_t*>(slot->head + at);
-  helper<BPF_FUNC_xdp_adjust_tail>(context, static_cast<int>(bytes - written_bytes));
-  return XDP_TX;
+  const auto write = [](uint64_t& in_frame, uint64_t in_head) { in_frame = in_head; };
+  return copy_head(context, slot->bytes(), slot->head, write) ? XDP_TX : XDP_DROP;
 }
 
 // The next kStep bytes at a time, for as long as the frame has so many.
@@ -61,10 +75,15 @@ PERCH_INLINED uint64_t or_together(xdp_md* context, uint32_t& at) {
   return all;
 }
 
-PERCH_INLINED bool ends_in_zeros(xdp_md* context) {
+PERCH_INLINED bool ends_in_zeros(xdp_md* context, uint32_t frame_bytes) {
+  constexpr uint32_t kBlock = 128;
+  if (frame_bytes <= kFrameHeadBytes) return true;
   uint32_t at = kFrameHeadBytes;
-  return or_together<64, kMostDatagramBytes / 64, uint64_t>(context, at) == 0 &&
-         or_together<8, 7, uint64_t>(context, at) == 0 && or_together<1, 7, uint8_t>(context, at) == 0;
+  if (frame_bytes < at + kBlock)
+    return or_together<8, kBlock / 8, uint64_t>(context, at) == 0 && or_together<1, 7, uint8_t>(context, at) == 0;
+  uint32_t last = frame_bytes - kBlock;
+  return or_together<kBlock, kMostDatagramBytes / kBlock, uint64_t>(context, at) == 0 &&
+         or_together<kBlock, 1, uint64_t>(context, last) == 0;
 }
 
 // The lane that the packet's stamp names, if that is one of the shard's. Otherwise the shard itself.
@@ -79,22 +98,6 @@ PERCH_INLINED uint32_t end_for(xdp_md* context, const Settings& card, uint32_t s
   const bool is_its_lane =
       end >= card.shards && end < card.ends && card.shard_of_end[opaque(end) & (kMostEnds - 1)] == shard;
   return is_its_lane ? end : shard;
-}
-
-// A short datagram's last word may overlap the one before it.
-PERCH_INLINED void copy_head(xdp_md* context, uint32_t bytes, Slot& slot) {
-  const auto copy_word = [&](const uint8_t* from, uint64_t at) __attribute__((always_inline)) {
-    *reinterpret_cast<uint64_t*>(slot.head + at) = *reinterpret_cast<const uint64_t*>(from);
-  };
-#pragma unroll
-  for (uint32_t at = 0; at < kHeadBytes; at += 8) {
-    const uint8_t* from = bytes_at<8>(context, UdpHeaders::kBytes + at);
-    if (from == nullptr) break;
-    copy_word(from, at);
-  }
-  const uint64_t last = opaque<uint64_t>(bytes - 8);
-  if (last > kHeadBytes - 8) return;
-  if (const uint8_t* from = bytes_at<8>(context, UdpHeaders::kBytes + last)) copy_word(from, last);
 }
 
 // Whatever is not a sound data packet goes on to the kernel's stack, and is judged as under `port: udp`.
@@ -112,7 +115,7 @@ PERCH_INLINED int arrive(xdp_md* context, Settings& card, uint32_t queue, uint32
       headers.destination_mac() != card.switch_mac || swap32(headers.source()) != card.node_address ||
       swap16(headers.destination_port()) != card.vxlan_port ||
       switch_address - card.first_switch >= kSwitchAddresses || shard >= card.shards ||
-      !holds_data_packet(frame + UdpHeaders::kBytes) || !ends_in_zeros(context))
+      !holds_data_packet(frame + UdpHeaders::kBytes) || !ends_in_zeros(context, frame_bytes))
     return XDP_PASS;
 
   // Any CPU may get here, so places are taken atomically, and the last eighth of a ring is left for a race.
@@ -123,7 +126,7 @@ PERCH_INLINED int arrive(xdp_md* context, Settings& card, uint32_t queue, uint32
   const uint32_t place = __sync_fetch_and_add(&ring->produced, 1);
   Slot* slot = element_of<Slot>(&slots, number * card.ring_slots + (place & (card.ring_slots - 1)));
   if (slot == nullptr) return XDP_DROP;
-  copy_head(context, bytes, *slot);
+  copy_head(context, bytes, slot->head, [](uint64_t in_frame, uint64_t& in_head) { in_head = in_frame; });
   // The helper's call keeps the compiler from moving the head's stores past this one, and x86 does not.
   shared(slot->word) = Slot::word_of(bytes, switch_address - card.first_switch, card.lap_of(place),
                                      helper<BPF_FUNC_ktime_get_boot_ns>());
@@ -136,7 +139,8 @@ extern "C" PERCH_SECTION("xdp.frags") int perch_lab_card(xdp_md* context) {
   Settings* card = element_of<Settings>(&settings);
   if (card == nullptr) return XDP_DROP;
   const uint32_t queue = card->last_queue[helper<BPF_FUNC_get_smp_processor_id>() & (kMostCpus - 1)];
-  return arrive(context, *card, queue, helper<BPF_FUNC_xdp_get_buff_len>(context));
+  // A frame in several buffers is longer than this, so its headers do not pass for a data packet's.
+  return arrive(context, *card, queue, shared(context->data_end) - shared(context->data));
 }
 
 }  // namespace perch::lab::card

@@ -2,6 +2,7 @@
 
 // All the peers of one sandbox, and the routes that they have.
 
+#include "base/prefetch.h"
 #include "lab/check/gate_watch.h"
 #include "lab/speakers/mesh.h"
 #include "lab/speakers/peer.h"
@@ -34,6 +35,12 @@ class Customer {
     Link link(*context_.switches[SwitchId{plan_.name.site, switch_of(peer)}.index()], plan_, peer);
     link.learn(common_gate_);
     return link;
+  }
+
+  // For a packet that is soon to be sent.
+  void prefetch() const {
+    prefetch_between(this, &gates_);
+    prefetch_between(&routes_, &routes_ + 1);
   }
 
   // The flood list of its switches.

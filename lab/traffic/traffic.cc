@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kClosingInterval = 1ms;
 constexpr uint32_t kMaxBurst = 512;
+constexpr uint32_t kSentTogether = 16;
 constexpr int kProbeAttempts = 4;
 
 // Two seconds of packets pile up behind one that is lost. To close them at once would make those that are
@@ -73,11 +74,23 @@ void Traffic::poll(Time now) {
   if (now >= closed_at_ + kClosingInterval && ledger_.close(now, kMostClosed)) closed_at_ = now;
   send_probes(now);
   pacer_.set_rate(now, pps_ * ramped(now));
-  for (uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped); due > 0; --due) {
-    Customer& customer = lottery_.draw(random_);
-    const bool went_up = random_.chance(0.5) && send(now, customer, Direction::up, PacketKind::load);
-    if (!went_up && !send(now, customer, Direction::down, PacketKind::load)) ++recorder_.lab().load_skipped;
-  }
+  uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped);
+  for (; due >= kSentTogether; due -= kSentTogether) send_group(now);
+  for (; due > 0; --due) send_load(now, lottery_.draw(random_));
+}
+
+// Few of many customers are in the cache, so a group's are fetched side by side.
+void Traffic::send_group(Time now) {
+  std::array<Customer*, kSentTogether> group;
+  for (Customer*& customer : group) (customer = &lottery_.draw(random_))->prefetch();
+  for (const Customer* customer : group) prefetch_between(&customer->plan(), &customer->plan() + 1);
+  for (const Customer* customer : group) prefetch_line(customer->plan().vpn.data());
+  for (Customer* customer : group) send_load(now, *customer);
+}
+
+void Traffic::send_load(Time now, Customer& customer) {
+  const bool went_up = random_.chance(0.5) && send(now, customer, Direction::up, PacketKind::load);
+  if (!went_up && !send(now, customer, Direction::down, PacketKind::load)) ++recorder_.lab().load_skipped;
 }
 
 Time Traffic::next_deadline() const {

@@ -47,6 +47,8 @@ class Traffic final : private Witness {
 
   [[nodiscard]] double ramped(Time now) const;
   void send_probes(Time now);
+  void send_group(Time now);
+  void send_load(Time now, Customer& customer);
   bool send(Time now, Customer& customer, Direction direction, PacketKind kind);
   uint16_t draw_size();
 
