@@ -99,6 +99,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [parking-stays](parking-stays.md) | A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
 | [rates-and-priority](rates-and-priority.md) | Circuits are policed and not shaped, with a burst of 500 ms so that TCP fills the rate. Voice within its share always passes and is charged to the rate, and kernels charge fast buckets by samples. |
+| [route-cache](route-cache.md) | The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a third off its time. A cache of hints took off a tenth. |
 | [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |

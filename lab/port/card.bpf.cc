@@ -17,8 +17,8 @@ using namespace ebpf;
 
 constexpr uint32_t kFrameHeadBytes = UdpHeaders::kBytes + kHeadBytes;
 
-// Calls `copy(in_frame, in_head)` for each word of a datagram's head. Its last words may overlap the first, as
-// a loop over its length would be mispredicted.
+// Calls `copy(in_frame, in_head)` for each word of a datagram's head. Its last words may overlap the first,
+// as a loop over its length would be mispredicted.
 PERCH_INLINED bool copy_head(xdp_md* context, uint32_t bytes, uint8_t* head, auto copy) {
   constexpr uint32_t kRestBytes = kHeadBytes - kLeastDatagramBytes;
   const uint64_t rest_at = opaque<uint64_t>((bytes < kHeadBytes ? bytes : kHeadBytes) - kRestBytes);
@@ -80,7 +80,8 @@ PERCH_INLINED bool ends_in_zeros(xdp_md* context, uint32_t frame_bytes) {
   if (frame_bytes <= kFrameHeadBytes) return true;
   uint32_t at = kFrameHeadBytes;
   if (frame_bytes < at + kBlock)
-    return or_together<8, kBlock / 8, uint64_t>(context, at) == 0 && or_together<1, 7, uint8_t>(context, at) == 0;
+    return or_together<8, kBlock / 8, uint64_t>(context, at) == 0 &&
+           or_together<1, 7, uint8_t>(context, at) == 0;
   uint32_t last = frame_bytes - kBlock;
   return or_together<kBlock, kMostDatagramBytes / kBlock, uint64_t>(context, at) == 0 &&
          or_together<kBlock, 1, uint64_t>(context, last) == 0;

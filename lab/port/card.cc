@@ -219,26 +219,34 @@ void Card::serve(const std::stop_token& stop, uint32_t queue) {
   std::atomic<uint32_t>& doorbell = queues_[queue].doorbell;
   for (uint32_t rung = doorbell; !stop.stop_requested(); rung = doorbell) {
     const Time began = runtime::monotonic_now();
-    if (!fill_batch(queue)) {
+    const uint32_t packets = fill_batch(queue);
+    if (packets == 0) {
       doorbell.wait(rung);
       continue;
     }
-    send_batch(queue);
-    std::this_thread::sleep_for(began + kModeration - runtime::monotonic_now());
+    // As NAPI, it goes on polling a queue that has used up its budget.
+    if (!send_batch(queue) || packets < kMostInBatch)
+      std::this_thread::sleep_for(began + kModeration - runtime::monotonic_now());
   }
 }
 
-// False if there is nothing to send.
-bool Card::fill_batch(uint32_t queue) {
+// Returns how many packets it has. Each shard gets an equal part, and what some leave goes to the others.
+uint32_t Card::fill_batch(uint32_t queue) {
   Batch& batch = settings_->batches[queue];
-  const uint32_t shards = settings_->ends;
   const uint32_t sent = acquire(batch.sent);
   uint32_t added = batch.added;
-  for (uint32_t shard = 0; shard < shards; ++shard) {
+  std::vector<std::pair<uint32_t, uint32_t>>& waiting = queues_[queue].waiting;
+  waiting.clear();
+  for (uint32_t shard = 0; shard < settings_->ends; ++shard) {
+    Ring& ring = rings_[settings_->departures(queue, shard)];
+    if (const uint32_t packets = acquire(ring.produced) - acquire(ring.consumed))
+      waiting.emplace_back(packets, shard);
+  }
+  std::ranges::sort(waiting);
+  for (uint32_t left = waiting.size(); const auto& [packets, shard] : waiting) {
     const uint32_t ring = settings_->departures(queue, shard);
     const uint32_t first = acquire(rings_[ring].consumed);
-    const uint32_t share = (kMostInBatch - (added - sent)) / (shards - shard);
-    const uint32_t count = std::min(acquire(rings_[ring].produced) - first, share);
+    const uint32_t count = std::min(packets, (kMostInBatch - (added - sent)) / left--);
     const uint32_t returns = settings_->arrivals(queue, shard);
     uint32_t returned = acquire(rings_[returns].produced);
     for (uint32_t place = first; place != first + count; ++place) {
@@ -246,15 +254,15 @@ bool Card::fill_batch(uint32_t queue) {
       prefetch_slot<1>(slots_[slot_index(returns, returned++)]);
       batch.slots[added++ % kMostInBatch] = slot_index(ring, place);
     }
-    if (count != 0) release(rings_[ring].consumed, first + count);
+    release(rings_[ring].consumed, first + count);
   }
   release(batch.added, added);
-  return added != sent;
+  return added - sent;
 }
 
 // The blanks circulate within the call that sends them, until the batch is sent or the node has kept them
-// all.
-void Card::send_batch(uint32_t queue) {
+// all. False if the card takes none.
+bool Card::send_batch(uint32_t queue) {
   static constexpr std::array<uint8_t, kMostBlanks * kBlankBytes> kBlanks{};
   Batch& batch = settings_->batches[queue];
   for (uint32_t sent = acquire(batch.sent); sent != batch.added;) {
@@ -269,8 +277,9 @@ void Card::send_batch(uint32_t queue) {
                               static_cast<uint16_t>(kFirstFlowPort | queues_[queue].calls++)});
     sendto(queues_[queue].socket.get(), kBlanks.data(), blanks * kBlankBytes, MSG_DONTWAIT,
            reinterpret_cast<const sockaddr*>(&to), sizeof to);
-    if (const uint32_t before = std::exchange(sent, acquire(batch.sent)); sent == before) return;
+    if (const uint32_t before = std::exchange(sent, acquire(batch.sent)); sent == before) return false;
   }
+  return true;
 }
 
 Duration Card::cpu_time() {

@@ -73,6 +73,7 @@ class Card {
     std::atomic<uint32_t> doorbell;
     runtime::Descriptor socket;  // for blank frames
     uint32_t calls = 0;
+    std::vector<std::pair<uint32_t, uint32_t>> waiting;  // how many packets, and of which shard
     std::jthread thread;
   };
 
@@ -87,8 +88,8 @@ class Card {
 
   explicit Card(const Wiring& wiring);
   void serve(const std::stop_token& stop, uint32_t queue);
-  bool fill_batch(uint32_t queue);
-  void send_batch(uint32_t queue);
+  uint32_t fill_batch(uint32_t queue);
+  bool send_batch(uint32_t queue);
   bool is_lost(const LossTable& table, Ipv4Address at_switch, Random& random) const;
   [[nodiscard]] uint32_t slot_index(uint32_t ring, uint32_t place) const {
     return ring * settings_->ring_slots + (place & (settings_->ring_slots - 1));

@@ -34,7 +34,8 @@ struct CacheEntry {
   [[nodiscard]] PERCH_FIB_INLINE u32 mark() const { return static_cast<u16>(word >> kMarkAt); }
   // With no value, the trie must be asked.
   [[nodiscard]] PERCH_FIB_INLINE Match match() const {
-    return {static_cast<u32>(word & ((1U << kValueBits) - 1)) * 16, static_cast<u32>(word >> kValueBits & 31)};
+    return {static_cast<u32>(word & ((1U << kValueBits) - 1)) * 16,
+            static_cast<u32>(word >> kValueBits & 31)};
   }
 };
 
@@ -61,10 +62,12 @@ PERCH_FIB_INLINE CachePlace cache_place(const Root& root, u64 own_mac, u32 key) 
 template <class Memory>
 PERCH_FIB_INLINE bool has_longer_prefixes(const Memory& memory, Ref root, Key address) {
   Walk walk = Walk::from(root, address, kKeyBits);
-  for (u32 level = 0; level < kCachedLength / 8 && walk.link != 0 && walk.depth < kCachedLength / 8; ++level) {
+  for (u32 level = 0; level < kCachedLength / 8 && walk.link != 0 && walk.depth < kCachedLength / 8;
+       ++level) {
     if ((walk.link & kIsPath) != 0) {
       const Path& path = memory.template at<Path>(node_of(walk.link));
-      if (path.length >= kCachedLength + path.is_leaf) return agree(address, path.key, mask_of(kCachedLength));
+      if (path.length >= kCachedLength + path.is_leaf)
+        return agree(address, path.key, mask_of(kCachedLength));
     }
     walk.step(memory);
   }

@@ -42,7 +42,8 @@ void RouteCacheWriter::forget_route(Ref vrf, const KeyPrefix& ipv4) {
   const VrfRecord& record = arena_.at<VrfRecord>(vrf);
   if (record.cache_id == 0) return;
   if (ipv4.length < kShortestSought) return renumber(vrf);
-  forget(record, route_key(ipv4.key.high >> 32), 1U << (kCachedLength - std::min(ipv4.length, kCachedLength)));
+  forget(record, route_key(ipv4.key.high >> 32),
+         1U << (kCachedLength - std::min(ipv4.length, kCachedLength)));
 }
 
 void RouteCacheWriter::forget_pe(Ref vrf, Ipv4Address pe) {

@@ -158,7 +158,8 @@ void Table::write_route(Family family, const KeyPrefix& prefix, Ref group) {
     ++routes_;
   }
   const Ref before = TrieWriter(account_, record_->routes[raw(family)]).set(prefix, group);
-  if (family == Family::ipv4 && before != group && is_installed()) cache_.forget_route(circuits_.vrf(), prefix);
+  if (family == Family::ipv4 && before != group && is_installed())
+    cache_.forget_route(circuits_.vrf(), prefix);
   if (before != 0) {
     --routes_;
     release_group(before);

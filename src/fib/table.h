@@ -18,7 +18,8 @@ class Table {
   // One entry of an update allocates no more.
   static constexpr size_t kMaxEntryBytes = 64 << 10;
 
-  Table(Arena& arena, RouteCacheWriter& cache, const Circuits& circuits) : account_(arena), cache_(cache), circuits_(circuits) {}
+  Table(Arena& arena, RouteCacheWriter& cache, const Circuits& circuits)
+      : account_(arena), cache_(cache), circuits_(circuits) {}
   Table(const Table&) = delete;
 
   // `has_room` is asked before each entry that may add to the table.

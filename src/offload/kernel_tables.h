@@ -106,7 +106,8 @@ PERCH_INLINED fib::Match longest_match(const Tables& /*memory*/, Ref root, fib::
 }
 
 // As perch_longest_match().
-PERCH_GLOBAL_FUNCTION uint64_t perch_fill_cache(DecisionWords* words, uint32_t trie, uint32_t key, uint32_t id) {
+PERCH_GLOBAL_FUNCTION uint64_t perch_fill_cache(DecisionWords* words, uint32_t trie, uint32_t key,
+                                                uint32_t id) {
   if (words == nullptr) return 0;
   const Tables memory;
   if (!memory) return 0;
@@ -114,12 +115,14 @@ PERCH_GLOBAL_FUNCTION uint64_t perch_fill_cache(DecisionWords* words, uint32_t t
   return uint64_t{match.length} << 32 | match.value;
 }
 
-PERCH_INLINED fib::Match fill_cache(const Tables& /*memory*/, const Packet& p, Ref trie, uint32_t key, uint32_t id) {
+PERCH_INLINED fib::Match fill_cache(const Tables& /*memory*/, const Packet& p, Ref trie, uint32_t key,
+                                    uint32_t id) {
   const uint64_t match = perch_fill_cache(words_of(p), trie, key, id);
   return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
 }
 
-PERCH_GLOBAL_FUNCTION int perch_fetch_ahead(uint64_t own_mac, uint32_t destination, uint32_t pe, uint64_t vni, uint32_t lane) {
+PERCH_GLOBAL_FUNCTION int perch_fetch_ahead(uint64_t own_mac, uint32_t destination, uint32_t pe, uint64_t vni,
+                                            uint32_t lane) {
   if (const Tables memory; memory) fib::fetch_ahead(memory, {own_mac, destination, pe}, vni, lane);
   return 0;
 }

@@ -160,7 +160,8 @@ TEST_F(RouteCache, KeepsNoAnswerThatALaneFoundBeforeAChange) {
     });
   }
   for (int round = 0; round < 200'000 && !HasFailure(); ++round) {
-    ASSERT_TRUE(vrf->apply({}, {.routes = {{test::prefix("10.1.0.0/16"), round % 2 == 0 ? kToEast : kToWest}}}));
+    ASSERT_TRUE(
+        vrf->apply({}, {.routes = {{test::prefix("10.1.0.0/16"), round % 2 == 0 ? kToEast : kToWest}}}));
     check(*vrf, kDestination);
   }
 }
