@@ -65,6 +65,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [echoes](echoes.md) | An echo is known at import, by our AS or by the sandbox's own mark. It never competes, and under `max_prefix` it is not kept. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [floating-statics](floating-statics.md) | A static route has a distance, which travels over the backbone as a local preference. A new BFD session counts as up for its first 5 s. |
+| [hosts-run-by-ticks](hosts-run-by-ticks.md) | Small segments wait for a tick that all of a host's customers share, and a shadow acknowledges batches before it replays them. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
 | [internet-access](internet-access.md) | Public prefixes are copies of a customer's UPDATEs under a second RD and label, and two checks on packets keep its private addresses private. |
 | [multihop-ebgp](multihop-ebgp.md) | A multihop peer and its next hops are resolved by connected and static routes only, when a route is imported. A link-local address that several circuits have comes with its circuit's name. |
@@ -1036,7 +1037,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G615 | [A drain stayed blocked for seconds after a narrow path had been mended](bug-audit-convicts-a-drain-after-a-narrow-path.md) | fixed |
 | G619 | [A border whose copy took over 20 s was copied again for ever, so its host could not be drained](bug-slow-copy-of-a-border-never-ends.md) | fixed |
 | G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | fixed |
-| G621b | [A busy border's move to a host that is very short of CPU does not end](bug-segments-outrun-a-slow-target.md) | open |
+| G621b | [A busy border's move to a host that is very short of CPU does not end](bug-segments-outrun-a-slow-target.md) | fixed |
 | G622 | [Behind a switch that floods unicast, a gate's third move in quick succession could duplicate a packet](bug-quick-moves-duplicate-flooded-frames.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |

@@ -9,7 +9,7 @@ In one run of two of `controllers`, a full table was exported anew at each chang
 
 **Cause.** An owner waited for its followers for 2 s in all, and then outran them. A follower counted as in step once it had what the owner had when it joined, so handovers were tried and called off.
 
-**Fix.** [Moves converge](moves-converge.md). [G621b](bug-segments-outrun-a-slow-target.md) remains.
+**Fix.** [Moves converge](moves-converge.md). [G621b](bug-segments-outrun-a-slow-target.md) was left.
 
 **Test.** `tests/twins/twins_test.cc`: `Twin.AMoveEndsAtItsFirstHandoverThoughTheOwnerIsFasterThanTheTarget`, and `tests/host/feed_test.cc`: `FeedWithTarget.*`.
 With the fix switched off, a shorter form of the twin's file had a failed handover, and drained 12 s after its flood had ended. The two first runs were not repeated.

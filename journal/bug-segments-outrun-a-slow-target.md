@@ -1,6 +1,6 @@
 # A busy border's move to a host that is very short of CPU does not end
 
-Bug G621b. Open. Effect: drain.
+Bug G621b. Fixed. Effect: drain.
 
 **Found by** a try at [the mover](moves-converge.md) in the simulator, on cores eight times slower, with the targets stopped for 40% of the time.
 
@@ -9,8 +9,7 @@ Bug G621b. Open. Effect: drain.
 **Cause.** The owner can slow its routing, but not its peers' segments, and it writes a batch for each round that has any. While it waits its rounds are shorter, so it wrote 1,200 batches a second in place of 500.
 A host reads its streams for a fixed time in each round, which let those targets take in about 1,200.
 
-**Considered, not tried.** One batch for each tick, whatever the rounds. The gate's table and the copies go by positions in the journal, so they would have to wait for the tick too.
-
-**Until it is fixed.** Give hosts cores of their own, or `perch move` customers off the target.
+**Fix.** [Hosts run by ticks](hosts-run-by-ticks.md). Small segments wait in a queue that is no part of the sandbox, so the gate's table and the copies need not wait with them.
+The same run's drain now ends after 34 s.
 
 **Test.** `tests/sim/test_slow_border_move.py`.

@@ -38,7 +38,7 @@ void Channels::send_in_company(runtime::StreamId stream, const Message& message)
   if (found == channels_.end()) return;
   Channel& channel = found->second;
   if (channel.waiting.size() == kMostWaiting) return send(stream, message);
-  if (channel.waiting.empty()) waits_.emplace_back(channel.waiting_since = network_.now(), stream);
+  if (send_waiting_at_ == kNever) send_waiting_at_ = ticks_.after(network_.now());
   channel.waiting.push_back(save(message));
 }
 
@@ -136,17 +136,15 @@ Duration Channels::unreached_for(Incarnation partner) const {
 Time Channels::poll(Time now) {
   if (now >= tick_at_) {
     tick();
-    tick_at_ = now + kTick;
+    tick_at_ = ticks_.after(now + kTick - Ticks::kInterval);
   }
-  for (; !waits_.empty(); waits_.pop_front()) {
-    const auto [since, stream] = waits_.front();
-    const auto found = channels_.find(stream);
-    if (found == channels_.end() || found->second.waiting.empty() || found->second.waiting_since != since)
-      continue;
-    if (now < since + kLongestWait) return std::min(tick_at_, since + kLongestWait);
-    send_waiting(stream, found->second);
+  if (now >= send_waiting_at_) {
+    send_waiting_at_ = kNever;
+    for (auto& [stream, channel] : channels_) {
+      if (!channel.waiting.empty()) send_waiting(stream, channel);
+    }
   }
-  return tick_at_;
+  return std::min(tick_at_, send_waiting_at_);
 }
 
 void Channels::tick() {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 
 #include "host/messages.h"
+#include "host/ticks.h"
 #include "runtime/node.h"
 
 namespace perch::host {
@@ -15,19 +15,18 @@ enum class Lane : uint8_t { journal, copy };
 
 // The streams between this host and others. All customers share them.
 //
-// A write costs both hosts many times what a small batch does, and most batches tell only of a keepalive or
-// an ACK. Those may wait for the next message that is in a hurry, so messages still leave in order.
+// A write costs both hosts many times what a small batch does, so a batch that nobody waits for
+// leaves with the next message or at the next tick. Messages still leave in order.
 class Channels {
  public:
-  // Well below any peer's retransmission timeout, and below Linux's own delay of an ACK.
-  static constexpr Duration kLongestWait = 25ms;
-
   using OnClosed = std::function<void(runtime::StreamId)>;
 
   Channels(Incarnation self, runtime::Network& network, OnClosed on_closed, std::string build = {})
       : self_(self), build_(std::move(build)), network_(network), on_closed_(std::move(on_closed)) {}
   ~Channels();
   Channels(const Channels&) = delete;
+
+  [[nodiscard]] const Ticks& ticks() const { return ticks_; }
 
   runtime::StreamId open(const ownership::Process& peer, Lane lane);
   void send(runtime::StreamId stream, const Message& message);
@@ -84,13 +83,13 @@ class Channels {
     int idle_ticks = 0;    // since we last sent
     bool has_answered = false;
     std::vector<Buffer> waiting;
-    Time waiting_since{};
   };
 
   void send_waiting(runtime::StreamId stream, Channel& channel);
   void tick();
 
   Incarnation self_;
+  Ticks ticks_{self_};
   std::string build_;
   runtime::Network& network_;
   OnClosed on_closed_;
@@ -100,7 +99,7 @@ class Channels {
   std::vector<ownership::Process> trials_;
   bool has_first_answer_ = false;
   Time tick_at_{};
-  std::deque<std::pair<Time, runtime::StreamId>> waits_;  // when each began; some have ended
+  Time send_waiting_at_ = kNever;
 };
 
 }  // namespace perch::host

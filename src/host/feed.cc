@@ -160,7 +160,8 @@ bool Feed::send_next_batch(Subscriber& subscriber, bool behind) {
   if (entry == nullptr) return false;
   const uint64_t far_head = lag_of(subscriber) > CatchUp::kClose ? journal_.head().index : 0;
   const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes,
-                                       entry->is_quick, journal_.checkpoints() != nullptr, far_head}};
+                                       entry->cost == 0, journal_.checkpoints() != nullptr, far_head,
+                                       entry->cost, entry->revision}};
   if (entry->position == unhurried_ && !behind) {
     channels_.send_in_company(subscriber.stream, batch);
   } else {

@@ -12,23 +12,36 @@ constexpr Duration kAtOnce{};
 constexpr Duration kRetry = 100ms;
 constexpr Duration kRetryAfterError = 1s;
 
+// So long may a divergence go unseen, and a shadow's figures be out of date.
+constexpr Duration kLongestStored = 1s;
+
 // A source that is not the owner is given up if it crawls for this long.
 constexpr Duration kSourceJudgedAfter = 3s;
 
 }  // namespace
 
-Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
+Follower::~Follower() {
+  host_.replay_budget.give_back(stored_.cost);
+  unsubscribe();
+}
+
+Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner, bool may_store) {
   if (epoch != epoch_) {
     if (owner.incarnation != owner_.incarnation) unsubscribe();
     epoch_ = epoch;
     owner_ = owner;
     retry(now, kAtOnce);
   }
+  may_store = may_store && !marker_ && state_ == State::following;
+  if (!may_store || has_batches() || now >= stored_.replay_at) {
+    if (stop_storing()) mind_room(now);
+  }
   // An owner takes segments and timers as they come, so those must not wait for a turn here either.
-  if (!queue_.empty() && queue_.front().is_quick) replay_run(now);
+  if (has_batches() && queue_.front().is_quick) replay_run(now);
+  if (may_store && is_in_step()) stores_at_ = holding_.sandbox()->config().outline().revision;
   if (download_ && now >= judge_source_at_) judge_source(now);
   if (state_ == State::copying) return judge_source_at_;
-  if (state_ == State::following) return kNever;
+  if (state_ == State::following) return stored_.replay_at;
   if (now < ask_at_) return ask_at_;
   if (is_out_of_room_ && host_.room.is_full(now)) return ask_at_ = now + kRetryAfterError;
   is_out_of_room_ = false;
@@ -43,7 +56,7 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
   return ask_at_ = now + kAskAgain;
 }
 
-void Follower::on_message(Time now, runtime::StreamId stream, const Message& message) {
+Time Follower::on_message(Time now, runtime::StreamId stream, const Message& message) {
   const auto answers = [&](Request request) {
     return stream == stream_ && request == request_ && state_ != State::idle;
   };
@@ -86,6 +99,9 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                  [](const auto& /*for owners*/) {},
              },
              message.body);
+  const bool has_stored =
+      std::holds_alternative<Batch>(message.body) && state_ == State::following && !has_batches();
+  return has_stored ? stored_.replay_at : now;
 }
 
 void Follower::on_closed(Time now, runtime::StreamId stream) {
@@ -100,13 +116,39 @@ void Follower::on_batch(Time now, const Batch& batch) {
   Buffer bytes;
   make_room(bytes, batch.bytes.size());
   append(bytes, batch.bytes);
-  queue_.push_back({batch.position, batch.wanted_from, std::move(bytes), batch.is_quick});
+  queue_.push_back(
+      {batch.position, batch.wanted_from, std::move(bytes), batch.is_quick, /*is_checkpoint=*/false, now});
   has_other_builds_ = batch.has_other_builds;
   far_head_ = batch.far_head;
-  if (far_head_ == 0) return;
+  if (far_head_ == 0) return store(now, batch);
   const uint64_t lag = far_head_ - holding_.journal().head().index;
   if (lag < least_lag_) bytes_copied_ += batch.bytes.size();
   least_lag_ = std::min(least_lag_, lag);
+}
+
+void Follower::store(Time now, const Batch& batch) {
+  const Cost cost = ReplayBudget::cost_of(batch.cost, batch.bytes.size());
+  if (stores_at_ != batch.revision || queue_.size() != stored_.batches + 1 ||
+      stored_.cost + cost > ReplayBudget::kLargestPart || !host_.replay_budget.take(cost))
+    return;
+  if (stored_.batches++ == 0) stored_.replay_at = host_.tick_after(now + kLongestStored);
+  stored_.last = batch.position;
+  stored_.cost += cost;
+  host_.channels.send(stream_, {customer_, Applied{batch.position}});
+}
+
+// Each batch sets the sandbox's clock, so it is replayed as of its arrival.
+bool Follower::stop_storing() {
+  stores_at_.reset();
+  if (stored_.batches == 0) return false;
+  const Stored stored = std::exchange(stored_, {});
+  const Time began_at = host_.network.now();
+  host_.replay_budget.give_back(stored.cost);
+  for (size_t left = stored.batches; left != 0; --left) {
+    if (!replay_one(queue_.front().arrived_at)) return false;
+  }
+  host_.replay_budget.note(stored.cost, host_.network.now() - began_at);
+  return true;
 }
 
 void Follower::on_checkpoint(Time now, const Checkpoint& checkpoint) {
@@ -146,7 +188,8 @@ void Follower::judge_source(Time now) {
 }
 
 std::optional<ownership::Marker> Follower::work(Time now) {
-  if (!queue_.empty()) replay_run(now);
+  if (has_batches() || marker_) stop_storing();
+  if (has_batches()) replay_run(now);
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
 }
 
@@ -154,9 +197,14 @@ std::optional<ownership::Marker> Follower::work(Time now) {
 void Follower::replay_run(Time now) {
   bool is_sound = replay_one(now);
   while (!queue_.empty() && queue_.front().is_quick) is_sound = replay_one(now);
-  if (is_sound) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+  if (!is_sound) return;
+  host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+  mind_room(now);
+}
+
+void Follower::mind_room(Time now) {
   report_room(now);
-  if (is_sound && outgrows_host(now)) stop_for_room();
+  if (outgrows_host(now)) stop_for_room();
 }
 
 // The allowance is larger than an owner's on a full host, so that with both hosts full the session that grows
@@ -226,6 +274,8 @@ void Follower::add_chunk(Time now) {
     return retry(now, kRetryAfterError);
   }
   spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
+  stop_storing();
+  queue_.clear();  // those led on from the old copy
   holding_.replace(std::move(built->sandbox), built->position, downloads_from_other_build_);
   size_when_host_filled_.reset();  // the leader has planned for the copy as it is
   retry(now, kAtOnce);
@@ -233,6 +283,7 @@ void Follower::add_chunk(Time now) {
 
 void Follower::finish(Time now) {
   if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
+  stop_storing();
   while (!queue_.empty()) replay_one(now);
   unsubscribe();
   download_.reset();
@@ -243,6 +294,7 @@ void Follower::finish(Time now) {
 
 void Follower::retry(Time now, Duration after) {
   state_ = State::idle;
+  stores_at_.reset();
   marker_.reset();
   ask_at_ = now + after;
 }

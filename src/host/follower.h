@@ -3,6 +3,9 @@
 // Keeps a copy in step with whoever serves: asks for the journal from where the copy stands, and fetches a
 // new copy first if the journal does not lead on from there. The old copy is kept meanwhile, as stale routes
 // are better than none. An owner of another build sends checkpoints in place of its journal.
+//
+// A shadow that is in step stores small batches: it acknowledges them at once, and replays many together, as
+// only the first finds the sandbox cold. spec/replay.pml has the rules.
 
 #include <list>
 
@@ -14,20 +17,30 @@ class Follower {
  public:
   Follower(CustomerId customer, Holding& holding, Surroundings& host)
       : customer_(customer), holding_(holding), host_(host) {}
-  ~Follower() { unsubscribe(); }
+  ~Follower();
   Follower(const Follower&) = delete;
 
   void prefer_source(std::optional<ownership::Process> source) { preferred_source_ = std::move(source); }
 
-  void on_message(Time now, runtime::StreamId stream, const Message& message);
+  // Returns when poll() is needed at the latest.
+  Time on_message(Time now, runtime::StreamId stream, const Message& message);
   void on_closed(Time now, runtime::StreamId stream);
 
-  Time poll(Time now, Epoch epoch, const ownership::Process& owner);
+  // `may_store` if nothing but a promotion waits for this copy's state.
+  Time poll(Time now, Epoch epoch, const ownership::Process& owner, bool may_store = false);
+
+  // Replays what it has stored, and stores no more until the next poll(). Returns whether the copy has moved
+  // on.
+  bool stop_storing();
+
+  [[nodiscard]] Position acknowledged() const {
+    return stored_.batches != 0 ? stored_.last : holding_.journal().head();
+  }
 
   [[nodiscard]] Time chunk_due_at() const { return download_ ? download_->due_at() : kNever; }
   void add_chunk(Time now);
 
-  [[nodiscard]] bool has_batches() const { return !queue_.empty(); }
+  [[nodiscard]] bool has_batches() const { return queue_.size() > stored_.batches; }  // that are not stored
   [[nodiscard]] bool has_marker() const { return marker_.has_value(); }  // that it has yet to reach
 
   // Replays a batch. Returns the marker, if it has come to one.
@@ -63,15 +76,25 @@ class Follower {
     Buffer bytes;
     bool is_quick = false;
     bool is_checkpoint = false;
+    Time arrived_at{};
+  };
+  // The front of the queue.
+  struct Stored {
+    size_t batches = 0;
+    Position last;
+    Cost cost = 0;
+    Time replay_at = kNever;
   };
 
   [[nodiscard]] Position received() const {
     return queue_.empty() ? holding_.journal().head() : queue_.back().position;
   }
   void on_batch(Time now, const Batch& batch);
+  void store(Time now, const Batch& batch);
   void on_checkpoint(Time now, const Checkpoint& checkpoint);
   void start_download(Time now, bool is_other_build);
   void judge_source(Time now);
+  void mind_room(Time now);
   void report_room(Time now);
   bool outgrows_host(Time now);
   void stop_for_room();
@@ -97,9 +120,11 @@ class Follower {
   Request request_{};
   Time ask_at_{};
   uint64_t in_step_at_ = 0;
-  uint64_t far_head_ = 0;                    // by the last batch
-  uint64_t least_lag_ = 0;                   // in batches, since it joined
-  std::list<Queued> queue_;                  // even an empty deque takes 600 bytes
+  uint64_t far_head_ = 0;    // by the last batch
+  uint64_t least_lag_ = 0;   // in batches, since it joined
+  std::list<Queued> queue_;  // even an empty deque takes 600 bytes
+  Stored stored_;
+  std::optional<Revision> stores_at_;        // a batch with other config is replayed at once
   std::optional<ownership::Marker> marker_;  // behind the queue
 
   std::optional<ownership::Process> preferred_source_;

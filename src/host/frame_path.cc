@@ -41,7 +41,7 @@ void FramePath::on_frame(Time now, node::Link& gate, const wire::Record& record)
   const wire::Frame frame{header.port, in.rest()};
   Replica* replica = replicas_.find(header.customer);
   if (replica == nullptr || !replica->on_frame(now, gate, header.epoch, frame, head)) ++stale_frames_;
-  if (replica != nullptr && replica->is_stirred()) agenda_.wake(header.customer);
+  if (replica != nullptr) agenda_.wake_by(header.customer, replica->inputs_due_at());
 }
 
 void FramePath::on_signal(Time now, const node::Link& gate, const wire::Record& record) {
@@ -65,7 +65,7 @@ void FramePath::on_silent_gateway(Time now, const node::Link& gate, const wire::
   Replica* replica = replicas_.find(header.customer);
   if (replica == nullptr) return;
   replica->on_silent_gateway(now, gate, header.epoch, header.port.via);
-  if (replica->is_stirred()) agenda_.wake(header.customer);
+  agenda_.wake_by(header.customer, replica->inputs_due_at());
 }
 
 void FramePath::on_table_message(Time now, const node::Link& gate, const wire::Record& record) {

@@ -34,7 +34,8 @@ Result<> Holding::apply_checkpoint(Time now, Position position, Bytes checkpoint
 
 void Holding::append(Time now, Position position, Buffer batch) {
   checkpoint_reader_.reset();
-  journal_.append(now, position, std::move(batch), sandbox_->spent(), journal_limit(now));
+  journal_.append(now, position, std::move(batch), sandbox_->spent(), journal_limit(now),
+                  sandbox_->config().outline().revision);
   note_fib_changes(now);
 }
 

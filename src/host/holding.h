@@ -49,6 +49,7 @@ class Holding {
 
   void on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch);
   void end_upload(runtime::StreamId stream);
+  [[nodiscard]] bool has_uploads() const { return !uploads_.empty(); }
   [[nodiscard]] Time upload_due_at() const;
   [[nodiscard]] bool has_urgent_upload(Time now) const;
   void upload(Time now);

@@ -1,7 +1,7 @@
 // A round of a host:
 //
-//   1. frames are forwarded as they are read (frame_path.h), and messages reach their replicas;
-//   2. each customer that was stirred or is due is attended to, which is quick;
+//   1. frames are forwarded or queued as they are read (frame_path.h), and messages reach their replicas;
+//   2. each customer that is due is attended to, which is quick; most are due at a tick (ticks.h);
 //   3. long work gets a short turn: parsing, walks, replays, copies and queries, a slice at a time.
 
 #include "host/host.h"
@@ -85,6 +85,7 @@ class Host final : public node::Member {
 
   void mind_pause(Time now);
   void attend_to_due(Time now);
+  void take_queue(Time now, CustomerId id, Replica& replica);
   void attend(Time now, CustomerId id, Replica& replica);
 
   [[nodiscard]] bool has_long_work() const { return !scheduler_.empty() || !surroundings_.scrapyard.empty(); }
@@ -139,9 +140,8 @@ void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
   const auto& [id, body] = received->message;
   const Suspect suspect(id);
   if (Replica* replica = replicas_.find(id)) {
-    replica->on_message(now, stream, received->from, received->message);
+    agenda_.wake_by(id, replica->on_message(now, stream, received->from, received->message));
     if (std::holds_alternative<ownership::Marker>(body)) scheduler_.hurry(id);
-    agenda_.wake(id);
   } else if (const auto* fetch = std::get_if<Fetch>(&body)) {
     channels_.send(stream, {id, NoCopy{fetch->request}});
   }
@@ -275,11 +275,23 @@ void Host::attend_to_due(Time now) {
   for (const CustomerId id : agenda_.take_due(now)) {
     Replica* replica = replicas_.find(id);
     if (replica == nullptr) continue;
+    take_queue(now, id, *replica);
     attend(now, id, *replica);
     if (!replica->may_go(now)) continue;
     replicas_.fsm(id).resign(now);
     forget(id);
   }
+}
+
+// A few changes are routed at once, so that one batch has them and all that comes of them.
+void Host::take_queue(Time now, CustomerId id, Replica& replica) {
+  const Suspect suspect(id);
+  if (!replica.take_queue(now)) return;
+  const Time began_at = network().now();
+  if (began_at - now >= ownership::kHeartbeat / 2) return;
+  replica.work(now, 0);
+  const Time done_at = network().now();
+  scheduler_.charge_out_of_turn(done_at, id, done_at - began_at, replica.limits().cpu_percent);
 }
 
 void Host::attend(Time now, CustomerId id, Replica& replica) {

@@ -21,8 +21,9 @@ class Journal {
     Position position;
     Time at;
     Buffer bytes;
-    Cost spent = 0;         // by this copy of the sandbox, up to and including this batch
-    bool is_quick = false;  // it spent nothing
+    Cost spent = 0;  // by this copy of the sandbox, up to and including this batch
+    Cost cost = 0;   // of this batch alone
+    Revision revision{};
   };
 
   static constexpr size_t kUsualBytes = 32 << 20;
@@ -48,11 +49,12 @@ class Journal {
     checkpoints_ = std::make_unique<CheckpointLog>(now, source, head_, format, pacer);
   }
 
-  void append(Time now, Position position, Buffer bytes, Cost spent = 0, size_t max_bytes = kUsualBytes) {
+  void append(Time now, Position position, Buffer bytes, Cost spent = 0, size_t max_bytes = kUsualBytes,
+              Revision revision = {}) {
     bytes_ += bytes.size();
     if (entries_.full()) entries_.set_capacity(std::max<size_t>(2 * entries_.size(), 2));
     entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes), spent,
-                        std::exchange(spent_, spent) == spent});
+                        spent - std::min(spent, std::exchange(spent_, spent)), revision});
     while (bytes_ > max_bytes) pop();
   }
 

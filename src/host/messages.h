@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/archive.h"
+#include "base/cost.h"
 #include "ownership/signals.h"
 
 namespace perch::host {
@@ -49,6 +50,8 @@ struct Batch {
   bool is_quick = false;          // it has no long work
   bool has_other_builds = false;  // among the followers, so whoever takes over must write checkpoints
   uint64_t far_head = 0;          // the owner's head, if the follower is too far behind it for a handover
+  Cost cost = 0;
+  Revision revision{};  // of the config that the sandbox then has
 };
 // In place of batches, for a follower of another build.
 struct Checkpoint {
@@ -57,6 +60,7 @@ struct Checkpoint {
   Bytes bytes;
   bool is_quick = false;
 };
+// The follower has replayed that much, or has room for it in its host's ReplayBudget.
 struct Applied {
   Position position;
 };

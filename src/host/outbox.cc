@@ -1,8 +1,6 @@
 #include "host/outbox.h"
 
 #include "ownership/timing.h"
-#include "tcp/segment.h"
-#include "wire/ip_frame.h"
 
 namespace perch::host {
 namespace {
@@ -12,12 +10,6 @@ constexpr uint64_t kCloseBatches = 8;
 
 // One that has been slow is trusted again when it has been prompt for this long.
 constexpr Duration kPromptFor = 250ms;
-
-bool is_bare_ack(const wire::Frame& frame) {
-  const auto ethernet = wire::parse_ethernet(frame.bytes);
-  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
-  return packet && tcp::is_bare_ack(packet->payload);
-}
 
 }  // namespace
 
@@ -53,12 +45,20 @@ Revision Outbox::revision_sent(Revision written) {
   return revision_sent_;
 }
 
+bool Outbox::has_unwritten_bulk() const {
+  constexpr size_t kLeastFullFrame = 512;
+  return !unwritten_.all_of([](const wire::Frame& frame) {
+    return frame.bytes.size() < kLeastFullFrame ||
+           sandbox::urgency_of(frame.bytes) != sandbox::Urgency::exchange;
+  });
+}
+
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   // New config goes to the shadow at once, and the gate learns of the batch even if no peer does.
   if (std::exchange(written_, provenance).revision != provenance.revision || now >= probe_at())
     unwritten_.push({});
-  const bool awaited = !unwritten_.all_of(is_bare_ack);
-  if (!unwritten_.empty()) held_.push_back({provenance, held_at_ = now, std::exchange(unwritten_, {})});
+  const bool awaited = !unwritten_.empty();
+  if (awaited) held_.push_back({provenance, held_at_ = now, std::exchange(unwritten_, {})});
   return awaited;
 }
 

@@ -27,7 +27,10 @@ class Outbox {
     return gate_ ? gate_->switch_mtus() : wire::SwitchMtus{};
   }
 
-  // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
+  // Some segment since the last on_written() has more behind it.
+  [[nodiscard]] bool has_unwritten_bulk() const;
+
+  // The segments since the last call came of this batch. False if there are none.
   bool on_written(Time now, const wire::Provenance& provenance);
 
   // Has the batch that is being written wait for the shadow, even if it makes no segment.

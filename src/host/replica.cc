@@ -77,7 +77,8 @@ bool Replica::on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Fram
   if (deaf_since_) mind_gate(now);  // or a frame from before the silence would pass for a peer's latest word
   GateSink to_gate(host_.fabric, gate, port_.customer, epoch);
   if (!head) {
-    holding_.sandbox()->on_frame(now, frame, to_gate, outbox_.output());
+    if (const auto urgency = holding_.sandbox()->admit(now, frame, to_gate, outbox_.output()))
+      turns_.on_arrival(now, *urgency, host_.channels.ticks());
   } else if (!heads_.refuse_if_need_be(to_gate, *head, frame.bytes)) {
     HeadAnswerer::Sink answer(to_gate, head->ticket);
     holding_.sandbox()->on_frame(now, frame, answer, outbox_.output());
@@ -147,7 +148,8 @@ bool Replica::is_noticed_learner(Incarnation host, runtime::StreamId stream) con
   });
 }
 
-void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
+Time Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
+  Time attend_at = now;
   const auto is_entitled = [&] { return may_copy(from) || is_noticed_learner(from, stream); };
   std::visit(Overloaded{
                  [&](const Follow& follow) {
@@ -158,6 +160,7 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
+                   follower_.stop_storing();  // the owner has not kept those batches for the copy
                    // Only an owner writes the checkpoints that a copy of another build goes on with.
                    const bool could_follow = fsm_.is_owner() || !host_.channels.is_from_other_build(stream);
                    if (!fetch.first || (is_entitled() && could_follow))
@@ -165,9 +168,10 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
-                 [&](const auto&) { follower_.on_message(now, stream, message); },
+                 [&](const auto&) { attend_at = follower_.on_message(now, stream, message); },
              },
              message.body);
+  return attend_at;
 }
 
 void Replica::on_closed(Time now, runtime::StreamId stream) {
@@ -189,9 +193,9 @@ Time Replica::attend(Time now) {
   if (fsm_.is_owner()) {
     deadline = serve(now);
   } else if (is_following()) {
-    (void)holding_.unapplied_config();  // lets go of what the journal has brought
     holding_.end_losing_uploads(now);
-    deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner());
+    deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner(), may_store_batches());
+    (void)holding_.unapplied_config();  // lets go of what the journal has brought
   }
   // Work that is due already is the scheduler's.
   for (const Time due : {holding_.upload_due_at(), follower_.chunk_due_at(), braked_until(now)}) {
@@ -267,8 +271,11 @@ uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
 
 // The target of a move must be close now, or the handover would be called off. The owner tells of a shadow's
 // lag.
-bool Replica::is_in_step() const {
-  return std::ranges::count(learners_, port_.self) != 0 ? follower_.is_close() : follower_.is_in_step();
+bool Replica::is_in_step() const { return is_target() ? follower_.is_close() : follower_.is_in_step(); }
+
+// Not while a move, a copy, a deletion or the end of a recovery waits for what the journal brings.
+bool Replica::may_store_batches() const {
+  return is_shadow_ && !is_target() && !holding_.has_uploads() && go_by_ == kNever && !is_recovering();
 }
 
 ownership::ReplicaStatus Replica::status() const {
@@ -279,7 +286,7 @@ ownership::ReplicaStatus Replica::status() const {
 }
 
 bool Replica::has_reached(Position high_water_mark) const {
-  return holding_.journal().has_history() && holding_.journal().head() >= high_water_mark;
+  return holding_.journal().has_history() && follower_.acknowledged() >= high_water_mark;
 }
 
 proto::ReplicaReport::State Replica::state() const {

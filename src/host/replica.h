@@ -16,6 +16,7 @@
 #include "host/outbox.h"
 #include "host/publishing/publication.h"
 #include "host/restart_orders.h"
+#include "host/turns.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
 #include "ownership/host_fsm.h"
@@ -35,8 +36,11 @@ class Replica final : public ownership::ReplicaControl {
   bool on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
                 const std::optional<wire::Head>& head);
 
-  // Whether on_frame() has left something for attend() to do.
-  [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
+  // When attend() must deal with what on_frame() has left.
+  [[nodiscard]] Time inputs_due_at() const { return is_stirred() ? Time{} : turns_.due_at(); }
+
+  // Takes the queued segments, if they are due. Returns whether they have given an idle sandbox long work.
+  bool take_queue(Time now);
 
   // After the HostFsm has had it.
   void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
@@ -46,7 +50,8 @@ class Replica final : public ownership::ReplicaControl {
   bool ask_gate(const fib::LookupRequest& request);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
-  void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
+  // Returns when attend() is needed.
+  Time on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
   void on_closed(Time now, runtime::StreamId stream);
 
   // The customer is deleted. Whoever serves tells the peers, and the shadow stays in case that falls to it.
@@ -137,10 +142,13 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool runs_for(const node::Link& gate, Epoch epoch) const {
     return is_running() && fsm_.owns(gate.incarnation(), epoch);
   }
+  [[nodiscard]] bool is_stirred() const { return is_running() && holding_.sandbox()->has_journal(); }
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
+  [[nodiscard]] bool is_target() const { return std::ranges::count(learners_, port_.self) != 0; }
   [[nodiscard]] bool is_in_step() const;
+  [[nodiscard]] bool may_store_batches() const;
   [[nodiscard]] Time braked_until(Time now) const;
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   [[nodiscard]] bool waits_for_followers(Time now) const {
@@ -150,6 +158,7 @@ class Replica final : public ownership::ReplicaControl {
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
   void apply_config(Time now);
+  [[nodiscard]] Time timers_due_at() const;
   Time serve(Time now);
   Time publish(Time now, bool hears_gate);
   void stop_publishing();
@@ -165,6 +174,7 @@ class Replica final : public ownership::ReplicaControl {
   ownership::HostFsm& fsm_;
   node::StarvationWatch& starvation_;  // through which `fsm_` sees its gates
   Surroundings& host_;
+  Turns turns_;
   HeadAnswerer heads_;
   Holding holding_;
   Outbox outbox_;

@@ -13,9 +13,6 @@ constexpr Duration kCountersInterval = 5s;
 constexpr Duration kRepeatSessions = 1s;  // a third of the shortest hold time
 constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
-// A peer that sends this much at once may be waiting for the ACK to send more.
-constexpr size_t kBulkBytes = 2800;
-
 Tally::Takeover kind_of(const ownership::Serve& serve, bool resumes) {
   using enum Tally::Takeover;
   if (resumes) return serve.handed_over ? handed_over : resumed;
@@ -83,6 +80,8 @@ void Replica::apply_config(Time now) {
 
 void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
   if (first) {
+    holding_.sandbox()->take_queue(outbox_.output());
+    turns_.on_taken();
     holding_.sandbox()->pass_on_waiting_packets(now);
     write_journal(now, /*with_counters=*/true);
   }
@@ -94,6 +93,8 @@ void Replica::step_down(Time now) {
   tally();
   tallied_.reset();
   hold_ = {};
+  holding_.sandbox()->drop_queue();
+  turns_ = {};
   // Inputs of this round have changed the sandbox, so its position must show them.
   if (holding_.sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
   outbox_.close();
@@ -104,12 +105,12 @@ void Replica::step_down(Time now) {
 void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
   const Position position = next_batch();
-  Buffer inputs = holding_.sandbox()->take_journal(now, with_counters);
-  // An ACK that comes of long work opens a window.
-  const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
-  holding_.append(now, position, std::move(inputs));
+  holding_.append(now, position, holding_.sandbox()->take_journal(now, with_counters));
+  if (outbox_.has_unwritten_bulk()) turns_.on_exchange(now);
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
-  if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
+  // The gate's table should not be ahead of the shadow.
+  const bool has_worked = std::exchange(has_worked_, false);
+  if (!outbox_.on_written(now, batch) && !has_worked) feed_.let_head_wait();
   fsm_.on_wrote(batch);
 }
 
@@ -169,16 +170,30 @@ Time Replica::mind_brake(Time now) {
   return brake_.note(now, waits_for_followers(now) ? waiting : working);
 }
 
+bool Replica::take_queue(Time now) {
+  if (now < turns_.due_at() || !sandbox()->has_queue()) return false;
+  const bool had_work = sandbox()->has_work(true);
+  holding_.sandbox()->take_queue(outbox_.output());
+  return !had_work && has_own_work(now, true) && !is_recovering();
+}
+
+Time Replica::timers_due_at() const {
+  if (hold_.has_begun()) return hold_.ends_by();
+  return std::min(sandbox()->next_urgent_deadline(), host_.tick_after(sandbox()->next_deadline()));
+}
+
 Time Replica::serve(Time now) {
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   const bool hears_gate = mind_gate(now);
   mind_hold(now);
-  const auto timers_at = [&] { return hold_.has_begun() ? hold_.ends_by() : sandbox.next_deadline(); };
   if (is_running()) {
     apply_config(now);
     if (publication_) sandbox.inherit_neighbours(now, publication_->take_last_neighbours(), outbox_.output());
     if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
-    if (hears_gate && timers_at() <= now) sandbox.poll(now, outbox_.output());
+    if (turns_.due_at() <= now) sandbox.take_queue(outbox_.output());
+    if (hears_gate && !hold_.has_begun() && (sandbox.has_journal() || timers_due_at() <= now))
+      sandbox.poll(now, outbox_.output());
+    if (!sandbox.has_queue()) turns_.on_taken();
     if (sandbox.has_journal()) list_sessions(now);
     if (sandbox.has_journal() || now >= outbox_.probe_at()) write_journal(now, now >= counters_at_);
   }
@@ -192,8 +207,8 @@ Time Replica::serve(Time now) {
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);
   const Time probe_at = is_running() ? outbox_.probe_at() : kNever;
-  return std::min({feed_at, publish_at, release_at, probe_at, mind_brake(now),
-                   is_running() && hears_gate ? timers_at() : kNever});
+  return std::min({feed_at, publish_at, release_at, probe_at, mind_brake(now), turns_.due_at(),
+                   is_running() && hears_gate ? timers_due_at() : kNever});
 }
 
 }  // namespace perch::host

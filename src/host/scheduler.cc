@@ -84,6 +84,10 @@ void Scheduler::charge(Time now, CustomerId customer, Duration used, uint8_t lim
   if (chosen_ != nullptr) chosen_->virtual_time += std::max(used, kShortestSlice) / chosen_->weight;
   lead_ =
       has_unhurried() ? std::max(chosen_ == nullptr ? lead_ + used : lead_ - used, Duration{}) : Duration{};
+  charge_out_of_turn(now, customer, used, limit_percent);
+}
+
+void Scheduler::charge_out_of_turn(Time now, CustomerId customer, Duration used, uint8_t limit_percent) {
   TokenBucket& cpu = accounts_[customer].cpu;
   cpu.charge(now, {uint64_t{limit_percent} * 10'000}, used / 1us);
   // Time that nobody else wanted is not held against it for long.

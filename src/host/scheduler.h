@@ -37,6 +37,7 @@ class Scheduler {
   std::optional<CustomerId> next(Time now);
   [[nodiscard]] bool is_turn_of_copy() const { return is_turn_of_copy_; }  // what next() has taken it for
   void charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
+  void charge_out_of_turn(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
 
   void forget(CustomerId customer);
   [[nodiscard]] bool empty() const { return !has_unhurried() && hurried_.empty(); }

@@ -4,6 +4,7 @@
 #include "host/checkpoint_log.h"
 #include "host/pacer.h"
 #include "host/publishing/send_window.h"
+#include "host/replay_budget.h"
 #include "host/room.h"
 #include "host/scrapyard.h"
 #include "host/tally.h"
@@ -31,7 +32,9 @@ struct Surroundings {
   bool is_leaderless = false;
   rpki::Snapshot rpki;
   SnapshotPacer snapshots;
+  ReplayBudget replay_budget;
 
+  [[nodiscard]] Time tick_after(Time time) const { return channels.ticks().after(time); }
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };
 

@@ -25,6 +25,12 @@ class Agenda {
     }
   }
 
+  void wake_by(CustomerId customer, Time at) {
+    if (at == kNever) return;
+    const auto found = deadlines_.find(customer);
+    if (found == deadlines_.end() || at < found->second) set(customer, at);
+  }
+
   void wake(CustomerId customer) { set(customer, Time{}); }
   void wake(const std::set<CustomerId>& customers) {
     for (const CustomerId customer : customers) wake(customer);

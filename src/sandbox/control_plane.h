@@ -28,11 +28,12 @@ class ControlPlane {
     return border_ ? action(std::as_const(*border_)) : action(speaker_);
   }
 
-  [[nodiscard]] Time next_deadline() const {
-    return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
-                     links_.pes().next_deadline(table_.remote_pes()),
-                     links_.doubted_pes().next_deadline(speaker_.has_doubted_pes()),
-                     with_bgp([](const auto& bgp) { return bgp.next_deadline(); })});
+  [[nodiscard]] Time next_deadline() const { return std::min(links_deadline(), bgp_deadline()); }
+
+  // Without the timers of TCP and BGP, but with what they have yet to send.
+  [[nodiscard]] Time next_urgent_deadline() const {
+    const Time of_bgp = bgp_deadline();
+    return std::min(links_deadline(), of_bgp <= progress_.time ? of_bgp : kNever);
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
@@ -84,6 +85,15 @@ class ControlPlane {
 
  private:
   class Step;
+
+  [[nodiscard]] Time links_deadline() const {
+    return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
+                     links_.pes().next_deadline(table_.remote_pes()),
+                     links_.doubted_pes().next_deadline(speaker_.has_doubted_pes())});
+  }
+  [[nodiscard]] Time bgp_deadline() const {
+    return with_bgp([](const auto& bgp) { return bgp.next_deadline(); });
+  }
 
   std::shared_ptr<const config::Packed> config_;
   routing::Table table_;

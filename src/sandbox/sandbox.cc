@@ -78,6 +78,16 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
 }
 
 uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output out) {
+  take_queue(out);
+  return take(now, input, out);
+}
+
+// Each by the time of its arrival, so that round trips are measured without the wait.
+void Sandbox::State::take_queue(Output out) {
+  if (!queue.empty()) queue.drain([&](Time at, const wire::Frame& frame) { take(at, frame, out); });
+}
+
+uint32_t Sandbox::State::take(Time now, const Input& input, Output out) {
   const Time time = clock(now);
   if (rpki != nullptr && rpki->vrps) misses_vrps_until = {};
   journal.add(control.progress(), time, input);
@@ -109,22 +119,42 @@ Sandbox::Sandbox(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Sandbox::~Sandbox() = default;
 
 void Sandbox::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out) {
+  admit(now, frame, answer, out);
+  take_queue(out);
+}
+
+std::optional<Urgency> Sandbox::admit(Time now, const wire::Frame& frame, wire::FrameSink& answer,
+                                      Output out) {
   using Kind = forwarding::Referral::Kind;
   const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, answer);
   if (referral.kind == Kind::control) {
+    const Urgency urgency = state_->queue.is_full() ? Urgency::exchange : urgency_of(frame.bytes);
+    if (urgency < Urgency::exchange) {
+      state_->queue.push(now, frame);
+      return urgency;
+    }
     // Our TCP knows only the configured MTU. The host clamps our own SYNs as they leave.
     const size_t mtu = out.frames.path_mtu(frame.port.via);
     Buffer clamped = tcp::exceeds_mss(frame.bytes, mtu) ? copy_of(frame.bytes) : Buffer();
     tcp::clamp_mss(clamped, mtu);
     state_->journal_and_apply(now, wire::Frame{frame.port, clamped.empty() ? frame.bytes : Bytes(clamped)},
                               out);
-  } else if (referral.kind == Kind::moved) {
+    return urgency;
+  }
+  if (referral.kind == Kind::moved) {
     state_->journal_and_apply(now, wire::Frame{frame.port, frame.bytes.first(wire::kEthernetHeaderBytes)},
                               out);
   } else if (referral.kind == Kind::resolve) {
     state_->journal_and_apply(now, input::Resolve{referral.circuit, referral.address}, out);
   }
+  return std::nullopt;
 }
+
+bool Sandbox::has_queue() const { return !state_->queue.empty(); }
+
+void Sandbox::take_queue(Output out) { state_->take_queue(out); }
+
+void Sandbox::drop_queue() { state_->queue = {}; }
 
 void Sandbox::configure(Time now, const config::Router& config, Output out) {
   state_->journal_and_apply(now,
@@ -134,17 +164,19 @@ void Sandbox::configure(Time now, const config::Router& config, Output out) {
 }
 
 void Sandbox::poll(Time now, Output out) {
+  take_queue(out);
   if (state_->control.next_deadline() <= state_->clock(now))
     state_->journal_and_apply(now, input::Poll{}, out);
 }
 
-Time Sandbox::next_deadline() const {
-  const Time deadline = state_->control.next_deadline();
-  if (deadline >= kEndOfTime) return kNever;
-  return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
+Time Sandbox::next_deadline() const { return state_->for_host(state_->control.next_deadline()); }
+
+Time Sandbox::next_urgent_deadline() const {
+  return state_->for_host(state_->control.next_urgent_deadline());
 }
 
 uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds) {
+  take_queue(out);
   if (!has_work(backbone_allowance > 0)) return 0;
   // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
   const Summary used = summary();

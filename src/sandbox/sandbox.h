@@ -23,6 +23,7 @@
 #include "forwarding/exit.h"
 #include "forwarding/fib_source.h"
 #include "forwarding/trace.h"
+#include "sandbox/urgency.h"
 #include "wire/frame.h"
 
 namespace perch::bgp {
@@ -75,12 +76,21 @@ class Sandbox {
   // other copy.
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out);
   void on_frame(Time now, const wire::Frame& frame, Output out) { on_frame(now, frame, out.frames, out); }
+
+  // The same, but a segment that is less urgent than an exchange is only queued. The queue is taken before
+  // any other input. Returns nothing if the frame is not for the control plane.
+  std::optional<Urgency> admit(Time now, const wire::Frame& frame, wire::FrameSink& answer, Output out);
+  [[nodiscard]] bool has_queue() const;
+  void take_queue(Output out);
+  void drop_queue();
+
   void configure(Time now, const config::Router& config, Output out);
 
   // Runs the timers that are due and sends what the calls above left to send, such as one ACK for many
   // segments. The host calls it once a round for each sandbox whose deadline has come.
   void poll(Time now, Output out);
   [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] Time next_urgent_deadline() const;  // any earlier one may wait for the host's tick
 
   // One slice of long work, of a few hundred microseconds as a rule and a few milliseconds at worst. While
   // the sandbox is recovering it sends the reflectors about `backbone_allowance` prefixes at most; it returns

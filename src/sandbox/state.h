@@ -3,6 +3,7 @@
 #include "forwarding/forwarder.h"
 #include "rpki/source.h"
 #include "sandbox/control_plane.h"
+#include "sandbox/input_queue.h"
 
 namespace perch::sandbox {
 
@@ -15,11 +16,19 @@ struct Sandbox::State {
   // The sandbox's time at the host's `now`.
   [[nodiscard]] Time clock(Time now) const { return std::max(now + clock_offset, control.progress().time); }
 
+  // The reverse, for a deadline.
+  [[nodiscard]] Time for_host(Time deadline) const {
+    return deadline >= kEndOfTime ? kNever : std::max(deadline, control.progress().time) - clock_offset;
+  }
+
   // What a copy or a batch says is late by its journey, so the clock stands still for that long in a move,
   // and no timer runs out early.
   void set_clock(Time now, Time clock) { clock_offset = clock - now; }
 
+  // The queue goes first.
   uint32_t journal_and_apply(Time now, const Input& input, Output out);
+  void take_queue(Output out);
+  uint32_t take(Time now, const Input& input, Output out);
   uint32_t apply(Time time, const Input& input, Output out, routing::OriginValidator* validator = nullptr);
   uint32_t work_and_validate(Time now, input::Work work, Output out);
 
@@ -42,6 +51,7 @@ struct Sandbox::State {
   routing::FibLog fib_log;
   ControlPlane control;
   forwarding::Forwarder forwarder;
+  InputQueue queue;
   JournalWriter journal;
   const rpki::Snapshot* rpki = nullptr;
   Time misses_vrps_until{};

@@ -151,11 +151,11 @@ std::optional<Segment> decode(const IpAddress& source, const IpAddress& destinat
   return segment;
 }
 
-bool is_bare_ack(Bytes segment) {
+Glance glance_at(Bytes segment) {
   Reader in(segment);
   in.take(12);  // ports and sequence numbers
   const size_t header_bytes = (in.u8() >> 4) * size_t{4};
-  return in.u8() == kAck && header_bytes == segment.size();
+  return {in.u8(), segment.size() - std::min(header_bytes, segment.size())};
 }
 
 void send(const Tuple& tuple, const Header& header, Bytes payload, std::string_view md5_key,

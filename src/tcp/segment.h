@@ -83,8 +83,12 @@ class SegmentSink {
 [[nodiscard]] std::optional<Segment> decode(const IpAddress& source, const IpAddress& destination,
                                             Bytes bytes);
 
-// Whether a segment of our own has no data and no flag but ACK.
-[[nodiscard]] bool is_bare_ack(Bytes segment);
+// Of a segment that has not been checked.
+struct Glance {
+  uint8_t flags = 0;
+  size_t payload_bytes = 0;
+};
+[[nodiscard]] Glance glance_at(Bytes segment);
 
 void send(const Tuple& tuple, const Header& header, Bytes payload, std::string_view md5_key,
           SegmentSink& out);

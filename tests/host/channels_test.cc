@@ -44,9 +44,9 @@ TEST_F(TwoHosts, WhatMayWaitLeavesAheadOfTheNextMessageThatMayNot) {
   EXPECT_EQ(customers_told_of(), (std::vector<uint32_t>{1, 2, 3}));
 }
 
-TEST_F(TwoHosts, NothingWaitsForCompanyBeyondTheLimit) {
+TEST_F(TwoHosts, NothingWaitsForCompanyBeyondTheTick) {
   channels_.send_in_company(stream_, about(1));
-  run_for(Channels::kLongestWait - 1ms);
+  run_for(channels_.ticks().after(network_.time) - network_.time - 1ms);
   channels_.send_in_company(stream_, about(2));
   EXPECT_TRUE(network_.messages.empty());
   run_for(1ms);

@@ -257,6 +257,9 @@ class NightShiftAtBorders : public NightShift {
 };
 
 TEST_F(NightShiftAtBorders, APeerOutsideIsShownClearedAndDisabled) {
+  // Two answers are compared, so the routes must not change between them.
+  outside.shard().stop_load(timeline.now());
+  timeline.run_for(1s);
   const std::string border = "customers/border:a";
   const Json outsider = get(border + "/show/peers")["peers"][0];
   const std::string address = outsider["peer"];

@@ -10,7 +10,6 @@ ROOT = Path(__file__).resolve().parents[2]
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("G621b", "drain_s is|interrupted|did not finish")
 def test_the_drain_ends():
     program = ROOT / os.environ.get("PERCH_BIN", "build/bin") / "perch-sim"
     scenario = ROOT / "tests/scenarios/files/slow-border-move.yaml"

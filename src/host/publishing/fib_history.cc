@@ -47,11 +47,6 @@ std::optional<uint64_t> FibHistory::cursor_for(const fib::Version& table) const 
   return mark != nullptr ? std::optional(mark->log_end) : std::nullopt;
 }
 
-Time FibHistory::changed_at(uint64_t cursor) const {
-  const auto mark = std::ranges::upper_bound(marks_, cursor, {}, &Mark::log_end);
-  return mark != marks_.end() ? mark->at : Time{};
-}
-
 fib::Version FibHistory::version_at(uint64_t cursor) const {
   const auto after = std::ranges::upper_bound(marks_, cursor, {}, &Mark::log_end);
   return {after != marks_.begin() ? std::prev(after)->position : Position{}, marks_.back().position};

@@ -31,9 +31,6 @@ class FibHistory {
   // Of a table that has been given the entries before `cursor`, as they are now.
   [[nodiscard]] fib::Version version_at(uint64_t cursor) const;
 
-  // When that change was made. Zero if it has yet to be.
-  [[nodiscard]] Time changed_at(uint64_t cursor) const;
-
  private:
   // A batch that changed some entry, or began an epoch.
   struct Mark {

@@ -6,7 +6,6 @@ namespace {
 using Start = fib::Chunk::Start;
 
 constexpr size_t kChunkBytes = 1200;  // so that it needs no more than one datagram on any path, as a rule
-constexpr uint64_t kChangesInChunk = kChunkBytes / 4;
 constexpr int kChunksInPoll = 4;
 constexpr Cost kRouteCost = 80;
 
@@ -133,16 +132,11 @@ fib::TableState TableStream::table_state(Time now, const TableSource& source) co
       .wants_neighbours_after = wants_neighbours_after_};
 }
 
-// Nothing waits for a standby, so it gets the changes of all customers together, once in a heartbeat's time.
 Time TableStream::next_chunk_at(Time now, const TableSource& source) const {
   if (state_ != State::open || !window_.has_room()) return kNever;
   if (awaits_copy_) return window_.empty() ? now : kNever;
   if (start_ != Start::none || publisher_->is_walking()) return now;
-  if (!publisher_->has_updates(source.entries) && table_state(now, source) == sent_) return kNever;
-  const bool fills_chunk = source.entries.log.end() - publisher_->cursor() >= kChangesInChunk;
-  if (is_to_gate_ || source.may_change_gate || fills_chunk) return now;
-  const Time since = source.history.changed_at(publisher_->cursor());
-  return since + (ownership::kHeartbeat - since.time_since_epoch() % ownership::kHeartbeat);
+  return publisher_->has_updates(source.entries) || table_state(now, source) != sent_ ? now : kNever;
 }
 
 Cost TableStream::send_chunk(Time now, const TableSource& source) {

@@ -1,0 +1,43 @@
+#pragma once
+
+// When an owner must take the segments that its sandbox has queued: at the host's next tick, as a rule.
+
+#include <algorithm>
+#include <utility>
+
+#include "host/ticks.h"
+#include "sandbox/urgency.h"
+
+namespace perch::host {
+
+class Turns {
+ public:
+  // A customer that has had no change for so long has its next one taken at once.
+  static constexpr Duration kQuiet = 2s;
+
+  // A segment that comes so soon after one of an exchange may be its answer, or its last.
+  static constexpr Duration kLongestRoundTrip = 200ms;
+
+  void on_arrival(Time now, sandbox::Urgency urgency, const Ticks& ticks) {
+    using enum sandbox::Urgency;
+    if (urgency == exchange) on_exchange(now);
+    const bool is_first_change = urgency == change && now >= std::exchange(quiet_at_, now + kQuiet);
+    if (urgency > change || is_first_change || now < exchange_until_) {
+      due_at_ = now;
+    } else {
+      due_at_ = std::min(due_at_, ticks.after(urgency == acknowledgement ? now + Ticks::kInterval : now));
+    }
+  }
+
+  void on_exchange(Time now) { exchange_until_ = now + kLongestRoundTrip; }
+  void on_taken() { due_at_ = kNever; }
+
+  [[nodiscard]] Time due_at() const { return due_at_; }
+
+ private:
+  Time due_at_ = kNever;
+  Time exchange_until_{};
+  Time quiet_at_{};
+};
+
+}  // namespace perch::host
