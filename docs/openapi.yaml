@@ -239,6 +239,19 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Borders"}}}}
         default: *error
+  /v1/borders/spread:
+    post:
+      summary: Moves some tenants to other pairs of borders, as one step toward even shares
+      description: >
+        Repeat it until nothing is `changed`. With `pairs`, only the first so many keep customers.
+        409 while a customer is still `leaving` a pair, or if a border lacks a session that the move needs.
+      x-role: admin
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {pairs: *count}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+        default: *error
   /v1/placements:
     get:
       summary: Where the customers are; cheap enough to follow closely
@@ -701,7 +714,7 @@ components:
       required: [revision, site, created, changed, deleted, unchanged]
       properties:
         revision: *count
-        action: {enum: [apply, delete, rollback, restore, rename-tenant, disable, enable]}
+        action: {enum: [apply, delete, rollback, restore, rename-tenant, spread, disable, enable]}
         author: *text
         time: *text
         comment: *text
@@ -752,6 +765,7 @@ components:
         io_nodes: *ready
         switches: *ready
         borders: *ready
+        border_pairs: {type: object, required: [configured, needed], properties: {configured: *count, needed: *count}}
         customers:
           type: object
           required: [ready, desired, protected, in_effect]
@@ -893,6 +907,16 @@ components:
       required: [borders]
       properties:
         borders: &borders {type: array, items: {$ref: "#/components/schemas/Customer"}}
+        pairs:
+          type: array
+          items:
+            type: object
+            required: [pair, customers, weight, leaving]
+            properties:
+              pair: *count
+              customers: *count
+              weight: {type: integer, description: "Its customers' routes, and a little for each session"}
+              leaving: {type: array, items: *text, description: "Customers that have been given another pair, and still use this one too"}
     Customers:
       type: object
       required: [customers]
@@ -908,6 +932,8 @@ components:
       properties:
         name: *text
         address: {type: string, description: Of a border}
+        pair: {type: integer, description: Of a border}
+        clients: {type: integer, description: "Of a border, lost ones included"}
         id: *count
         revision: *count
         revision_in_effect: *count
@@ -1319,6 +1345,7 @@ components:
     BordersConfig:
       type: object
       properties:
+        pairs: {"type":"integer","format":"int32","minimum":0}
         addresses: {"type":"array","items":{"type":"string","description":"an IPv4 address"}}
         peers: {"type":"array","items":{"$ref":"#/components/schemas/BorderPeerConfig"}}
         internet_targets: {"$ref":"#/components/schemas/InternetTargetsConfig"}
@@ -1386,6 +1413,7 @@ components:
         limits: {"$ref":"#/components/schemas/LimitsConfig"}
         expected_routes: {"type":"integer","format":"int64","minimum":0}
         preferred_host: {"type":"string"}
+        border_pair: {"type":"integer","format":"int32","minimum":0}
       required: [name]
     DocumentConfig:
       type: object

@@ -13,6 +13,7 @@ struct Arguments {
   std::optional<uint64_t> seed;
   std::optional<std::string> forwarding;
   std::optional<std::string> backbone;
+  std::optional<uint32_t> border_pairs;
   std::optional<uint32_t> foreign_rds;
   bool check = false;
   Options options;
@@ -31,6 +32,8 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
       ->check(CLI::IsMember({"gate", "host"}));
   command->add_option("--backbone", arguments.backbone, "In place of the file's fleet.backbone")
       ->check(CLI::IsMember({"borders", "direct"}));
+  command->add_option("--border-pairs", arguments.border_pairs, "In place of the file's fleet.border_pairs")
+      ->check(CLI::Range(1U, kMaxBorderPairs));
   command->add_option("--foreign-rds", arguments.foreign_rds, "In place of the file's fleet.foreign_rds")
       ->check(CLI::Range(0, 10'000'000));
   command->add_flag("--check", arguments.check, "Only validate the file");
@@ -103,6 +106,7 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   scenario->fleet.forwarding = arguments.forwarding.value_or(scenario->fleet.forwarding);
   if (arguments.backbone)
     scenario->fleet.backbone = arguments.backbone == "borders" ? Backbone::borders : Backbone::direct;
+  scenario->fleet.border_pairs = arguments.border_pairs.value_or(scenario->fleet.border_pairs);
   scenario->fleet.foreign_rds = arguments.foreign_rds.value_or(scenario->fleet.foreign_rds);
   if (scenario->fleet.foreign_rds != 0 && scenario->fleet.backbone != Backbone::borders)
     return give_up(fail("foreign RDs are sent only to borders; add --backbone borders"), kBadInput);

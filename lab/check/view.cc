@@ -53,7 +53,8 @@ Attributes View::expected(const AttributeSet& set, Variant variant, uint8_t pref
 bool View::addressed_rightly(const Path& path, const Destination& destination) const {
   const bool is_reflected = customer_.behind_borders && audience_ == Audience::reflector;
   const Reflection reflection =
-      is_reflected ? Reflection{sandbox_address(customer_), border_address(customer_.name.site, self_.peer)}
+      is_reflected ? Reflection{sandbox_address(customer_),
+                                border_address(customer_.name.site, customer_.border(self_.peer))}
                    : Reflection{};
   if (path.foreign || path.reflection != reflection ||
       path.next_hop != address_of(customer_, self_.peer, End::sandbox, destination.prefix.family)) {

@@ -24,10 +24,14 @@ constexpr Ipv4Address reflector_address(uint32_t site, PeerIndex reflector) {
   return core_address(site, 1 + reflector);
 }
 
-constexpr Ipv4Address border_address(uint32_t site, PeerIndex border) {
+// A site's borders are numbered by pair, and within that as the reflectors are.
+constexpr Ipv4Address border_address(uint32_t site, uint32_t border) {
   return core_address(site, 11 + border);
 }
-inline std::string border_name(PeerIndex border) { return border == 0 ? "border:a" : "border:b"; }
+inline std::string border_name(uint32_t border) {
+  const std::string pair = border < kBorders ? "" : std::to_string(border / kBorders + 1);
+  return fmt::format("border:{}{}", pair, border % kBorders == 0 ? 'a' : 'b');
+}
 
 // Toward the borders, each shard plays a reflector at an address of its own.
 constexpr Ipv4Address backbone_reflector_address(uint32_t site, uint32_t shard, PeerIndex reflector) {
@@ -35,7 +39,7 @@ constexpr Ipv4Address backbone_reflector_address(uint32_t site, uint32_t shard, 
 }
 
 constexpr Ipv4Address foreign_reflector_address(uint32_t site, PeerIndex reflector) {
-  return core_address(site, 21 + reflector);
+  return core_address(site, 11 + kMaxBorderPairs * kBorders + reflector);
 }
 
 inline Ipv4Address sandbox_address(const CustomerPlan& customer) {

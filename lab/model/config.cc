@@ -82,8 +82,10 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
 
 json borders(const Plan& plan, uint32_t site) {
   json borders;
+  if (plan.border_pairs() > 1) borders["pairs"] = plan.border_pairs();
+  for (uint32_t border = 0; border < plan.borders(); ++border)
+    borders["addresses"].push_back(to_string(border_address(site, border)));
   for (PeerIndex number = 0; number < kBorders; ++number) {
-    borders["addresses"].push_back(to_string(border_address(site, number)));
     for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
       if (!plan.serves(shard, site)) continue;
       borders["peers"].push_back({{"address", to_string(backbone_reflector_address(site, shard, number))},
@@ -171,6 +173,7 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
     config["circuits"].push_back(circuit(plan, customer, router, its_switch));
     config["neighbours"].push_back(neighbour(customer, router));
   }
+  if (plan.border_pairs() > 1) config["border_pair"] = customer.pair + 1;
   if (held && !customer.preferred_host.empty()) config["preferred_host"] = customer.preferred_host;
   return config;
 }

@@ -134,6 +134,7 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
   }
   for (uint32_t site = 0; site < scenario_.fleet.sites; ++site) {
     add_site(site);
+    share_pairs();
     share_load(site);
   }
   for (CustomerPlan& customer : customers_) customer.behind_borders = has_borders();
@@ -175,7 +176,8 @@ CustomerIndex Plan::index_of(CustomerName name) const {
 
 CustomerIndex Plan::first_with_internet_like(const CustomerPlan& customer) const {
   const auto shape_of = [](const CustomerPlan& each) {
-    return std::tuple(each.name.site, each.routes, each.from_backbone, each.ipv6, each.policy_terms);
+    return std::tuple(each.name.site, each.pair, each.routes, each.from_backbone, each.ipv6,
+                      each.policy_terms);
   };
   const auto first = std::ranges::find_if(customers_, [&](const CustomerPlan& other) {
     return other.internet_of && shape_of(other) == shape_of(customer);
@@ -199,7 +201,7 @@ void Plan::add_site(uint32_t site) {
                             .seed = mix(mix(mix(mix(scenario_.seed) + first_site) + g) + number),
                             .first_vni = Vni{next_vni}};
       draw_shape(customer, group);
-      if (group.internet) customer.internet_of = first_with_internet_like(customer);
+      if (group.internet) customer.internet_of = customer.index;
       customer.internet_seed = mix(scenario_.seed);
       next_vni += customer.routers;
       if (!group.start_on.empty() && !customer.provisioned) {
@@ -210,6 +212,22 @@ void Plan::add_site(uint32_t site) {
       }
       customers_.push_back(std::move(customer));
     }
+  }
+}
+
+// The lab chooses, as its reflectors must know. Largest first, each goes to the pair with the fewest routes.
+void Plan::share_pairs() {
+  const auto members = std::span(customers_).last(customers_per_site());
+  std::vector<CustomerPlan*> by_size;
+  for (CustomerPlan& customer : members) by_size.push_back(&customer);
+  std::ranges::stable_sort(by_size, std::greater(), &CustomerPlan::routes);
+  std::vector<uint64_t> routes(std::max(border_pairs(), 1U));
+  for (CustomerPlan* customer : by_size) {
+    customer->pair = static_cast<uint32_t>(std::ranges::min_element(routes) - routes.begin());
+    routes[customer->pair] += customer->routes + 1;
+  }
+  for (CustomerPlan& customer : members) {
+    if (customer.internet_of) customer.internet_of = first_with_internet_like(customer);
   }
 }
 

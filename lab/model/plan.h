@@ -24,6 +24,7 @@ struct CustomerPlan {
   uint32_t shard = 0;
   bool provisioned = false;  // absent until a step adds it
   bool behind_borders = false;
+  uint32_t pair = 0;  // of those, from zero
   uint64_t seed = 0;
 
   uint32_t routes = 0;
@@ -32,8 +33,8 @@ struct CustomerPlan {
   uint32_t tags = 0;
   uint32_t rate_kbps = 0;
   double from_backbone = 0;
-  // If those routes are the Internet's table: the site's first customer that has it. Behind borders, only
-  // that one's reflectors announce it.
+  // If those routes are the Internet's table: the first customer of its site and pair that has it. Behind
+  // borders, only that one's reflectors announce it.
   std::optional<CustomerIndex> internet_of;
   uint64_t internet_seed = 0;
   double ipv6 = 0;
@@ -61,6 +62,8 @@ struct CustomerPlan {
   [[nodiscard]] bool overrides_as() const { return vpn.size() > 1; }
   // The longest that a peer can take to notice that the sandbox has given their session up.
   [[nodiscard]] Duration slowest_notice() const { return (hold_s + 1) * 1s; }
+  // Its pair's border of that number, among all the site's.
+  [[nodiscard]] uint32_t border(PeerIndex reflector) const { return pair * kBorders + reflector; }
   [[nodiscard]] uint32_t peers() const { return kReflectors + routers; }
 };
 
@@ -96,17 +99,19 @@ class Plan {
   [[nodiscard]] bool serves(uint32_t shard, uint32_t site) const;
   [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }
   // In the records of where sandboxes are, the borders follow the customers.
-  [[nodiscard]] CustomerIndex border_index(uint32_t site, PeerIndex border) const {
-    return static_cast<CustomerIndex>(customers_.size()) + site * kBorders + border;
+  [[nodiscard]] CustomerIndex border_index(uint32_t site, uint32_t border) const {
+    return static_cast<CustomerIndex>(customers_.size()) + site * borders() + border;
   }
   [[nodiscard]] bool has_borders() const { return scenario_.fleet.backbone == Backbone::borders; }
-  [[nodiscard]] size_t sandboxes() const {
-    return border_index(has_borders() ? scenario_.fleet.sites : 0, 0);
-  }
+  // These two, in each site.
+  [[nodiscard]] uint32_t border_pairs() const { return has_borders() ? scenario_.fleet.border_pairs : 0; }
+  [[nodiscard]] uint32_t borders() const { return border_pairs() * kBorders; }
+  [[nodiscard]] size_t sandboxes() const { return border_index(scenario_.fleet.sites, 0); }
 
  private:
   void add_site(uint32_t site);
   [[nodiscard]] CustomerIndex first_with_internet_like(const CustomerPlan& customer) const;
+  void share_pairs();
   void share_load(uint32_t site);
   void assign_shards();
   [[nodiscard]] uint32_t idlest_for(const CustomerPlan& customer, const std::vector<double>& busy) const;

@@ -106,8 +106,8 @@ Customers Desk::unwell() const {
     return !placement.serving || (allows_shadows[site] && !is_protected);
   };
   Customers found = observer.find(is_unwell);
-  for (uint32_t site = 0; plan.has_borders() && site < apis.size(); ++site) {
-    for (PeerIndex border = 0; border < kBorders; ++border) {
+  for (uint32_t site = 0; site < apis.size(); ++site) {
+    for (uint32_t border = 0; border < plan.borders(); ++border) {
       const CustomerIndex index = plan.border_index(site, border);
       if (is_unwell(site, observer.placement(index).value_or(Placement{}))) found.push_back(index);
     }

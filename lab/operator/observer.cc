@@ -53,8 +53,8 @@ Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
   for (const CustomerPlan& customer : plan.customers()) {
     by_name_[std::pair(customer.name.site, customer.local_name)] = customer.index;
   }
-  for (uint32_t site = 0; plan.has_borders() && site < sites_.size(); ++site) {
-    for (PeerIndex border = 0; border < kBorders; ++border)
+  for (uint32_t site = 0; site < sites_.size(); ++site) {
+    for (uint32_t border = 0; border < plan.borders(); ++border)
       by_name_[std::pair(site, border_name(border))] = plan.border_index(site, border);
   }
   for (uint32_t site = 0; site < sites_.size(); ++site) {

@@ -453,15 +453,18 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
   std::vector<Story> stories;
   for (Teller& teller : tellers) stories.push_back(teller.tell());
   // A border is held to the same rules as a customer. No fault of its excuses a lost packet.
-  for (uint32_t site = 0; plan.has_borders() && site < plan.scenario().fleet.sites; ++site) {
-    for (PeerIndex number = 0; number < kBorders; ++number) {
+  for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
+    for (uint32_t index = 0; index < plan.borders(); ++index) {
+      const PeerIndex number = index % kBorders;
       const CustomerPlan border{
-          .index = plan.border_index(site, number), .name = {.site = site}, .hold_s = plan.scenario().hold_s};
+          .index = plan.border_index(site, index), .name = {.site = site}, .hold_s = plan.scenario().hold_s};
       const std::vector<Span> excuses =
           Teller(border, plan.scenario(), evidence.history).reset_excuses(number);
-      for (const CustomerPlan& customer : plan.customers_in(site))
+      for (const CustomerPlan& customer : plan.customers_in(site)) {
+        if (customer.border(number) != index) continue;
         std::ranges::copy(excuses,
                           std::back_inserter(stories[customer.index].backbone_reset_excuses.at(number)));
+      }
     }
   }
   return stories;

@@ -20,8 +20,9 @@ constexpr uint64_t kMaxSessions = 1000;
 constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
 
 FleetSpec parse_fleet(const Value& value) {
-  const Fields fields(value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
-                              "cores_per_node", "io_cores", "forwarding", "backbone", "foreign_rds"});
+  const Fields fields(
+      value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
+              "cores_per_node", "io_cores", "forwarding", "backbone", "border_pairs", "foreign_rds"});
   FleetSpec fleet;
   fields.read("sites", fleet.sites, 1, kMaxSites);
   fields.read("controllers", fleet.controllers, 1, 9);
@@ -37,6 +38,7 @@ FleetSpec parse_fleet(const Value& value) {
     fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";
   if (const Value* backbone = fields.find("backbone"))
     fleet.backbone = backbone->choice<Backbone>({"direct", "borders"});
+  fields.read("border_pairs", fleet.border_pairs, 1, kMaxBorderPairs);
   fields.read("foreign_rds", fleet.foreign_rds, 0, kMaxRoutes);
   return fleet;
 }

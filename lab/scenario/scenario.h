@@ -28,11 +28,13 @@ struct FleetSpec {
   IoPort port = IoPort::udp;
   std::string forwarding;  // "gate" or "host", for the sites' config; empty leaves it to Perch
   Backbone backbone = Backbone::direct;
+  uint32_t border_pairs = 1;
   uint32_t foreign_rds = 0;  // of VPNs that the borders are sent, and nobody imports
 };
 
+inline constexpr uint32_t kMaxBorderPairs = 16;
 inline constexpr uint32_t kReflectors = 2;         // in each site
-inline constexpr uint32_t kBorders = kReflectors;  // each peers with the reflector of its number
+inline constexpr uint32_t kBorders = kReflectors;  // in a pair; each peers with the reflector of its number
 
 // What the lab's plan of loopback addresses has room for.
 inline constexpr uint32_t kMaxSites = 31;

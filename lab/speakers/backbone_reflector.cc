@@ -9,14 +9,17 @@ constexpr size_t kBytesPerTurn = 16 << 10;
 
 }  // namespace
 
-BackboneReflector::BackboneReflector(ShardContext& context, uint32_t site, uint32_t shard, PeerIndex number)
+BackboneReflector::BackboneReflector(ShardContext& context, const std::vector<Customer*>& customers,
+                                     uint32_t site, uint32_t shard, uint32_t border)
     : context_(context),
+      customers_(customers),
       site_(site),
-      number_(number),
-      address_(backbone_reflector_address(site, shard, number)),
-      random_{mix(context.plan.scenario().seed + address_.value)},
-      link_(*context.switches[SwitchId{site, switch_of(number)}.index()],
-            {{kCoreVni}, backbone_reflector_mac(shard, number)}),
+      border_(border),
+      number_(border % kBorders),
+      address_(backbone_reflector_address(site, shard, number_)),
+      random_{mix(context.plan.scenario().seed + address_.value) + border / kBorders},
+      link_(*context.switches[SwitchId{site, switch_of(number_)}.index()],
+            {{kCoreVni}, backbone_reflector_mac(shard, number_)}),
       session_(*this, link_, {Safi::vpn, tcp::mss_for(Family::ipv4, kCoreMtu)}, random_, context.update) {}
 
 void BackboneReflector::add(const CustomerPlan& customer, Peer& peer) {
@@ -34,8 +37,13 @@ void BackboneReflector::for_each_peer(const auto& action) {
   }
 }
 
-// What befalls the session is counted once, for this customer.
+// What befalls the session is counted once, for this customer. It is of another pair if the shard has none of
+// ours.
 Customer& BackboneReflector::spokesman() const {
+  if (by_target_.empty()) {
+    return **std::ranges::find_if(
+        customers_, [&](const Customer* each) { return each != nullptr && each->plan().name.site == site_; });
+  }
   const auto present =
       std::ranges::find_if(by_target_, [](const auto& entry) { return entry.second->customer().present(); });
   return (present == by_target_.end() ? by_target_.begin() : present)->second->customer();
@@ -114,7 +122,7 @@ Time BackboneReflector::next_deadline() const {
 // ---- The session
 
 Open BackboneReflector::offer() const {
-  Open ours = by_target_.begin()->second->offer();
+  Open ours = (by_target_.empty() ? spokesman().peer(number_) : *by_target_.begin()->second).offer();
   ours.hold_time = std::chrono::seconds(context_.plan.scenario().hold_s);
   ours.router_id = address_;
   ours.families.fill(ours.families.front());
@@ -123,7 +131,7 @@ Open BackboneReflector::offer() const {
 }
 
 Result<> BackboneReflector::check(const Open& theirs) const {
-  if (theirs.router_id != border_address(site_, number_))
+  if (theirs.router_id != border_address(site_, border_))
     return fail("the router ID is {}", theirs.router_id);
   if (!theirs.rt_constraint) return fail("the OPEN does not offer RT constraint");
   return Ok{};

@@ -1,6 +1,7 @@
 #pragma once
 
-// A reflector that stands outside a site's borders: it has one session, with the border of its own number.
+// A reflector that stands outside a site's borders: its session with the border of its own number in one
+// pair.
 //
 // Shards share nothing, so each plays it for its own customers, at an address of its own, and asks for their
 // targets by RT constraint (RFC 4684). It hands routes to the customers' Peers by their RD, so they are
@@ -15,7 +16,8 @@ namespace perch::lab {
 
 class BackboneReflector final : public Scheduled, SessionUser {
  public:
-  BackboneReflector(ShardContext& context, uint32_t site, uint32_t shard, PeerIndex number);
+  BackboneReflector(ShardContext& context, const std::vector<Customer*>& customers, uint32_t site,
+                    uint32_t shard, uint32_t border);
 
   void add(const CustomerPlan& customer, Peer& peer);
 
@@ -52,7 +54,9 @@ class BackboneReflector final : public Scheduled, SessionUser {
   size_t write(Time now);
 
   ShardContext& context_;
+  const std::vector<Customer*>& customers_;  // null for other shards'
   uint32_t site_;
+  uint32_t border_;
   PeerIndex number_;
   Ipv4Address address_;
   Random random_;

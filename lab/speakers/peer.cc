@@ -38,7 +38,7 @@ Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
       random_{mix(plan_.seed + plan_.index) + mix(index)},
       link_(*context.switches[SwitchId{plan_.name.site, switch_of(index)}.index()], plan_, index),
       reflector_(plan_.behind_borders && is_reflector(index)
-                     ? context.reflectors[plan_.name.site * kReflectors + index]
+                     ? context.reflectors[plan_.name.site * context.plan.borders() + plan_.border(index)]
                      : nullptr),
       session_(reflector_ != nullptr
                    ? reflector_->session()
@@ -220,7 +220,8 @@ void Peer::finish(Time now) {
 }
 
 std::string Peer::describe_wait() const {
-  if (client_ && !client_->established()) return fmt::format("it has no session to {}", border_name(index_));
+  if (client_ && !client_->established())
+    return fmt::format("it has no session to {}", border_name(plan_.border(index_)));
   if (!established()) {
     const std::string& last_ending = session_.last_ending();
     return fmt::format("{} has no session: {}", peer_name(index_),
@@ -230,7 +231,7 @@ std::string Peer::describe_wait() const {
   }
   if (!view_.whole()) return view_.describe_difference();
   if (table_delivered_)
-    return fmt::format("End-of-RIB has yet to pass between it and {}", border_name(index_));
+    return fmt::format("End-of-RIB has yet to pass between it and {}", border_name(plan_.border(index_)));
   return fmt::format("{} is still sending its table", peer_name(index_));
 }
 

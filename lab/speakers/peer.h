@@ -25,7 +25,7 @@ struct ShardContext {
   std::vector<std::shared_ptr<Switch>> switches;  // by SwitchId::index(); neighbours may be one
   Update update;                                  // scratch
   Buffer output;
-  std::vector<BackboneReflector*> reflectors;  // by site and number, if the sites have borders
+  std::vector<BackboneReflector*> reflectors;  // by site and border
 };
 
 class Customer;

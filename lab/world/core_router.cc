@@ -28,24 +28,27 @@ CoreRouter::CoreRouter(ShardContext& context, const std::vector<Customer*>& cust
       site_(site),
       shard_(shard),
       number_(number),
-      reflector_(context, site, shard, number),
-      to_borders_(kBorders, Link(*context.switches[SwitchId{site, switch_of(number)}.index()],
-                                 {{kCoreVni}, peer_mac(number)})) {
+      to_borders_(context.plan.borders(), Link(*context.switches[SwitchId{site, switch_of(number)}.index()],
+                                               {{kCoreVni}, peer_mac(number)})) {
   uint32_t first = 0;
   while (first < context.plan.shards() && !context.plan.serves(first, site)) ++first;
-  if (shard == first && context.plan.scenario().fleet.foreign_rds != 0)
-    foreign_.emplace(context, site, number, reflector_);
+  for (uint32_t pair = 0; pair < context.plan.border_pairs(); ++pair) {
+    reflectors_.emplace_back(context, customers, site, shard, pair * kBorders + number);
+    if (shard == first && context.plan.scenario().fleet.foreign_rds != 0)
+      foreign_.emplace_back(context, site, number, reflectors_.back());
+  }
 }
 
-std::optional<PeerIndex> CoreRouter::border_at(Ipv4Address address) const {
+std::optional<uint32_t> CoreRouter::border_at(Ipv4Address address) const {
   const uint32_t border = address.value - border_address(site_, 0).value;
-  return border < kBorders ? std::optional(border) : std::nullopt;
+  return border < to_borders_.size() ? std::optional(border) : std::nullopt;
 }
 
-void CoreRouter::learn(PeerIndex border, Endpoint gate, const MacAddress& mac) {
+void CoreRouter::learn(uint32_t border, Endpoint gate, const MacAddress& mac) {
   to_borders_[border].learn(gate, mac);
-  if (border == number_) reflector_.link().learn(gate, mac);
-  if (border == number_ && foreign_) foreign_->link().learn(gate, mac);
+  if (border % kBorders != number_) return;
+  reflectors_[border / kBorders].link().learn(gate, mac);
+  if (!foreign_.empty()) foreign_[border / kBorders].link().learn(gate, mac);
 }
 
 bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender) {
@@ -56,18 +59,19 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
   if (const auto border = border_at(packet->source.v4())) {
     const bool is_from_other_shard = peer_with_mac(frame.source).has_value();
     if (!is_from_other_shard) learn(*border, from, frame.source);
-    const auto sibling = border_at(packet->destination.v4());
-    if (is_for_gateway && sibling) send_on(to_borders_[*sibling], *packet);
-    if (is_for_gateway && !sibling) forward_to_sandbox(now, *border, *packet);
-    if (*border == number_ && frame.destination == reflector_.link().hop().from)
-      reflector_.on_packet(now, *packet);
-    if (*border == number_ && foreign_ && frame.destination == foreign_->link().hop().from)
-      foreign_->on_packet(now, *packet);
+    const auto other = border_at(packet->destination.v4());
+    if (is_for_gateway && other) send_on(to_borders_[*other], *packet);
+    if (is_for_gateway && !other) forward_to_sandbox(now, *border, *packet);
+    if (*border % kBorders != number_) return true;
+    const uint32_t pair = *border / kBorders;
+    if (frame.destination == reflectors_[pair].link().hop().from) reflectors_[pair].on_packet(now, *packet);
+    if (!foreign_.empty() && frame.destination == foreign_[pair].link().hop().from)
+      foreign_[pair].on_packet(now, *packet);
     return true;
   }
   const auto border = border_at(packet->destination.v4());
   if (!border || !is_for_gateway || sender == nullptr) return border.has_value();
-  sender->peer(*border).on_client_segment(now, ClientWatch::Sender::client, *packet);
+  sender->peer(*border % kBorders).on_client_segment(now, ClientWatch::Sender::client, *packet);
   send_on(to_borders_[*border], *packet);
   if (to_borders_[*border].knows_gate()) return true;
   for (const Endpoint io_node : sender->io_nodes()) {
@@ -82,11 +86,13 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
 }
 
 // Null unless it answers that border for the address.
-const Link* CoreRouter::link_with(Ipv4Address address, PeerIndex border) {
+const Link* CoreRouter::link_with(Ipv4Address address, uint32_t border) {
   if (address == reflector_address(site_, number_)) return &to_borders_[border];
-  if (border != number_) return nullptr;
-  if (address == backbone_reflector_address(site_, shard_, number_)) return &reflector_.link();
-  return foreign_ && address == foreign_reflector_address(site_, number_) ? &foreign_->link() : nullptr;
+  if (border % kBorders != number_) return nullptr;
+  const uint32_t pair = border / kBorders;
+  if (address == backbone_reflector_address(site_, shard_, number_)) return &reflectors_[pair].link();
+  return !foreign_.empty() && address == foreign_reflector_address(site_, number_) ? &foreign_[pair].link()
+                                                                                   : nullptr;
 }
 
 bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
@@ -101,12 +107,12 @@ bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
   return true;
 }
 
-void CoreRouter::forward_to_sandbox(Time now, PeerIndex border, const wire::IpPacket& packet) {
+void CoreRouter::forward_to_sandbox(Time now, uint32_t border, const wire::IpPacket& packet) {
   const uint32_t in_site = packet.destination.v4().value - core_address(site_, kFirstSandboxHost).value;
   if (in_site >= context_.plan.customers_per_site()) return;
   const CustomerPlan& plan = context_.plan.customers_in(site_)[in_site];
   if (Customer* customer = customers_[plan.index]) {
-    customer->peer(border).on_client_segment(now, ClientWatch::Sender::border, packet);
+    customer->peer(border % kBorders).on_client_segment(now, ClientWatch::Sender::border, packet);
     return send_on(customer->link_of(number_), packet);
   }
   Link to_its_shard = to_borders_[border];

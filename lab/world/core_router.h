@@ -19,23 +19,23 @@ class CoreRouter {
   // False unless the frame is from a border or for one. `sender` is null unless it is one of this shard's.
   bool on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender);
 
-  BackboneReflector& reflector() { return reflector_; }
+  BackboneReflector& reflector(uint32_t pair) { return reflectors_[pair]; }
 
  private:
-  [[nodiscard]] std::optional<PeerIndex> border_at(Ipv4Address address) const;
-  void learn(PeerIndex border, Endpoint gate, const MacAddress& mac);
-  const Link* link_with(Ipv4Address address, PeerIndex border);
+  [[nodiscard]] std::optional<uint32_t> border_at(Ipv4Address address) const;
+  void learn(uint32_t border, Endpoint gate, const MacAddress& mac);
+  const Link* link_with(Ipv4Address address, uint32_t border);
   bool on_arp(Endpoint from, const wire::EthernetFrame& frame);
-  void forward_to_sandbox(Time now, PeerIndex border, const wire::IpPacket& packet);
+  void forward_to_sandbox(Time now, uint32_t border, const wire::IpPacket& packet);
 
   ShardContext& context_;
   const std::vector<Customer*>& customers_;
   uint32_t site_;
   uint32_t shard_;
   PeerIndex number_;
-  BackboneReflector reflector_;
-  std::optional<ForeignReflector> foreign_;  // in the first shard that serves the site
-  std::vector<Link> to_borders_;             // from the gateway's MAC
+  std::deque<BackboneReflector> reflectors_;  // by pair
+  std::deque<ForeignReflector> foreign_;      // likewise, in the first shard that serves the site
+  std::vector<Link> to_borders_;              // from the gateway's MAC
 };
 
 }  // namespace perch::lab

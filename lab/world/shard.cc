@@ -35,8 +35,10 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
     add_switches(site, underlay_[site].shards[number], send, shortcuts);
   for (uint32_t site = 0; plan.has_borders() && site < plan.scenario().fleet.sites; ++site) {
     for (PeerIndex router = 0; router < kReflectors; ++router)
+      core_routers_.emplace_back(context_, customers_, site, number, router);
+    for (uint32_t border = 0; border < plan.borders(); ++border)
       context_.reflectors.push_back(
-          &core_routers_.emplace_back(context_, customers_, site, number, router).reflector());
+          &core_routers_[site * kReflectors + border % kBorders].reflector(border / kBorders));
   }
   for (const CustomerPlan& customer : plan.customers()) {
     present_.push_back(!customer.provisioned);

@@ -165,6 +165,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} customers or borders lack routes that they are sent ({{ $labels.problem }})"}
+      - alert: PerchBordersTooFew
+        expr: max by (site) (perch_border_pairs_lacking) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: its routes need {{ $value }} more pairs of borders"}
       - alert: PerchRpkiLost
         expr: sum by (site) (perch_rpki_problem) > 0
         for: 5m

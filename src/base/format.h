@@ -13,6 +13,7 @@ enum class Format : uint8_t {};
 
 // What is stored and came with this format is marked with it; see `since` in base/archive.h.
 inline constexpr Format kTenantFormat{5};
+inline constexpr Format kPairsFormat{6};  // differs only in that a site may have several pairs of borders
 
 struct Formats {
   Format oldest{};
@@ -26,7 +27,7 @@ struct Formats {
 };
 
 // What this release speaks.
-inline constexpr Formats kFormats{kTenantFormat, kTenantFormat};
+inline constexpr Formats kFormats{kTenantFormat, kPairsFormat};
 
 // What its controllers read from etcd: the format of every release.
 inline constexpr Formats kStoredFormats{Format{4}, kFormats.newest};

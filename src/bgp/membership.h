@@ -30,6 +30,8 @@ enum class Notice : uint16_t {
   aged_rd,
   share_wanted,  // these two are between a site's borders again
   share_lent,
+  arriving,   // from a client that is leaving another pair; see border/border_arrivals.cc
+  passed_on,  // the answer
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

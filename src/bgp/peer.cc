@@ -283,9 +283,8 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   helper_.on_established(context.now, routes(context), session_, is_reflector());
   set_bfd_down_in_restart(context, false);
   owes_end_of_rib_ = true;
-  refused_next_hop_ = false;
-  may_lack_loops_ = false;
-  relayed_until_ = kNever;
+  refused_next_hop_ = may_lack_loops_ = has_asked_to_pass_on_ = false;
+  relayed_until_ = passed_on_at_ = kNever;
   relayed_pes_ = {};
   if (aged_pes_) {
     aged_pes_->forget_named();

@@ -119,6 +119,9 @@ class Peer {
   [[nodiscard]] const PublicRoutes* public_routes() const;  // if it is a border that is being sent routes
   void review_blackholes(const PublicRoutes& sibling);
   void send_end_of_rib(PeerContext& context);
+  // Asks a border, once in a session, to say when its peers have our table.
+  void ask_to_pass_on(Time now);
+  [[nodiscard]] Time passed_on_at() const { return passed_on_at_; }
   [[nodiscard]] bool holds_queues(const routing::Table& table) const {
     return exporting_ && table.holds_queues(id_);
   }
@@ -160,7 +163,7 @@ class Peer {
             refreshes_, exporting_, owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_,
             overstepped_, has_sent_table_, told_);
     archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
-    archive.advisory(aged_pes_.pointer(), may_lack_loops_);
+    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, passed_on_at_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -226,11 +229,13 @@ class Peer {
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
   Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
   Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
+  Time passed_on_at_ = kNever;         // in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   RdChoice rd_choice_ = RdChoice::configured;
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
+  bool has_asked_to_pass_on_ = false;
   bool bfd_down_in_restart_ = false;  // until the next OPEN says whether the peer kept forwarding
   bool refused_next_hop_ = false;     // in this session
   bool may_lack_loops_ = false;       // an earlier config of this session had a `max_prefix`

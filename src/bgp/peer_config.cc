@@ -10,7 +10,7 @@ namespace {
 // The last chunk of a copy carries every buffer, so the sessions of a sandbox share a few megabytes.
 uint16_t buffer_kb(const config::Packed& config) {
   constexpr size_t kTotalKb = 2048;
-  const size_t sessions = config.neighbour_count() + config.outline().site.reflectors_and_borders().size();
+  const size_t sessions = config.neighbour_count() + config.outline().backbone_sessions();
   return static_cast<uint16_t>(std::clamp<size_t>(kTotalKb / sessions, 16, 128));
 }
 
@@ -46,14 +46,20 @@ uint32_t PeerKey::digest() const {
 
 std::string PeerKey::cursor() const { return fmt::format("{}-{}", raw(circuit), address); }
 
-std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Packed& config) {
+std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(
+    const config::Packed& config, const std::function<bool(const PeerKey&)>& is_kept) {
   std::vector<std::pair<PeerKey, PeerConfig>> peers;
   PeerConfig peer;
   peer.config_ = &config;
   const config::Site& site = config.outline().site;
   for (const Ipv4Address reflector : site.reflectors_and_borders()) {
-    peers.push_back({{site.core.vni, IpAddress::from(reflector)}, peer});
-    if (site.border_at(reflector)) peers.back().second.neighbour_ = kBorder;
+    const PeerKey key{site.core.vni, IpAddress::from(reflector)};
+    if (!site.border_at(reflector)) {
+      peers.emplace_back(key, peer);
+    } else if (std::ranges::count(config.outline().own_borders(), reflector) != 0 ||
+               (is_kept && is_kept(key))) {
+      peers.emplace_back(key, peer).second.neighbour_ = kBorder;
+    }
   }
   // NOLINTNEXTLINE(bugprone-too-small-loop-variable): a valid config has far fewer neighbours.
   for (; peer.neighbour_ < config.neighbour_count(); ++peer.neighbour_) {

@@ -2,6 +2,8 @@
 
 // What the config says about one peer, in the terms of the session and of the table.
 
+#include <functional>
+
 #include "bgp/session.h"
 #include "config/packed.h"
 #include "routing/table.h"
@@ -23,8 +25,10 @@ class PeerConfig {
  public:
   PeerConfig() = default;  // of a peer that is no longer configured
 
-  // The customer's neighbours and the site's reflectors, its borders among them, in order of key.
-  static std::vector<std::pair<PeerKey, PeerConfig>> all_of(const config::Packed& config);
+  // The customer's neighbours and the site's reflectors, its borders among them, in order of key. Of other
+  // pairs' borders it has only those that `is_kept`.
+  static std::vector<std::pair<PeerKey, PeerConfig>> all_of(
+      const config::Packed& config, const std::function<bool(const PeerKey&)>& is_kept = {});
 
   [[nodiscard]] bool exists() const { return config_ != nullptr; }
   [[nodiscard]] bool is_reflector() const { return circuit_ == kCore; }

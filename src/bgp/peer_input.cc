@@ -167,6 +167,8 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
     } else if (membership.target == notice(Notice::dead_routes, pe)) {
       context.dead_routes_since = std::min(context.dead_routes_since, now - pe.value * 1ms);
       context.has_missed_dead_routes |= awaits_end_of_rib();
+    } else if (membership.target == notice(Notice::passed_on, {})) {
+      if (has_asked_to_pass_on_) passed_on_at_ = std::min(passed_on_at_, now);
     } else if (const auto aged = AgedPe::from(membership)) {
       if (!aged_pes_) aged_pes_ = std::make_unique<AgedPes>();
       aged_pes_->name(pe, now + aged->time_left, aged->is_doubted);

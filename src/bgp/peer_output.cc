@@ -2,6 +2,7 @@
 // costs a place in the table's log and no buffer.
 
 #include "base/retention.h"
+#include "bgp/membership.h"
 #include "bgp/monitor.h"
 #include "bgp/peer.h"
 #include "bgp/render.h"
@@ -213,6 +214,14 @@ void Peer::update_export(PeerContext& context, const PeerConfig& before) {
 }
 
 // A reflector may hold back its routes until this End-of-RIB, so it is never deferred (RFC 4684, 6).
+void Peer::ask_to_pass_on(Time now) {
+  if (!exporting_ || owes_end_of_rib_ || std::exchange(has_asked_to_pass_on_, true)) return;
+  const SessionSettings& settings = session_.settings();
+  Buffer message;
+  encode_membership(message, settings.local_asn, notice(Notice::arriving, {}), settings.router_id);
+  session_.established()->write(now, message);
+}
+
 void Peer::send_memberships(Time now) {
   update_memberships(now, {});
   Buffer message;

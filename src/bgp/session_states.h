@@ -21,6 +21,8 @@ struct SessionStates {
   std::optional<std::vector<uint32_t>> untold;
   // One of them, if any route is refused for its tenant. With only a next hop, that is a PE in shed_pes.h.
   std::optional<RefusedRoute> refused;
+  std::vector<Ipv4Address> former_borders;  // of another pair than its own, which it has yet to leave
+  uint32_t clients = 0;                     // of a border, lost ones included
 };
 
 // What a scrape reads of one peer.

@@ -119,6 +119,8 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) 
   if (!shed_pes_.addresses.empty() &&
       (limits != old_limits || !config::has_partners(config_->outline().customer.vpn)))
     shed_pes_.retry_at = now;
+  if (change_of_pair_ && config_->outline().customer.pair() != before->outline().customer.pair())
+    change_of_pair_.emplace();
   if (running_) apply_config(context);
   configure_monitor(now);
   review(context);
@@ -246,7 +248,7 @@ const Session* Speaker::session_with(const PeerKey& key) const {
 bool Speaker::finish_loading(bool is_sound) {
   peers_.shrink_to_fit();
   size_t bound = 0;
-  for (const auto& [key, config] : PeerConfig::all_of(*config_)) {
+  for (const auto& [key, config] : wanted_peers()) {
     const auto index = find(key);
     if (!index || peers_[*index].retired()) continue;
     peers_[*index].rebind(config);
@@ -294,7 +296,7 @@ void Speaker::forget_history_of_removed_peers() {
 
 void Speaker::apply_config(PeerContext& context) {
   forget_history_of_removed_peers();
-  const auto wanted = PeerConfig::all_of(*config_);
+  const auto wanted = wanted_peers();
   for (Peer& peer : peers_) {
     const auto key_of = [](const auto& entry) { return entry.first; };
     if (!std::ranges::binary_search(wanted, peer.key(), {}, key_of)) peer.retire(context);
@@ -306,6 +308,9 @@ void Speaker::apply_config(PeerContext& context) {
   }
   forget_retired_peers();
   peers_.shrink_to_fit();
+  if (std::ranges::none_of(peers_, std::bind_front(&Speaker::is_former_border, this))) return;
+  if (!change_of_pair_) change_of_pair_.emplace();
+  has_work_ = true;
 }
 
 void Speaker::poll_peers(PeerContext& context, SegmentSink& out) {

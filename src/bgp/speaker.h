@@ -171,6 +171,7 @@ class Speaker {
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
             awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, unused_counts, unused_time);
     archive.advisory(has_doubted_pes_, route_handling_);
+    archive(change_of_pair_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -204,13 +205,23 @@ class Speaker {
   void review_shed_pes(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
 
+  // speaker_pairs.cc
+  [[nodiscard]] std::vector<std::pair<PeerKey, PeerConfig>> wanted_peers() const;
+  [[nodiscard]] bool is_former_border(const Peer& peer) const;
+  [[nodiscard]] const Peer* own_border(config::BorderId id) const;
+  [[nodiscard]] config::BorderId id_of(const Peer& border) const;
+  Time review_borders(Time now);  // returns when it is next due
+  void allow_for_both_pairs(Budget& budget) const;
+  [[nodiscard]] Time may_leave_former_borders_at() const;
+  bool advance_change_of_pair(PeerContext& context);
+
   // speaker_work.cc
   [[nodiscard]] bool has_outdated_routes() const { return running_ && route_handling_ != kRouteHandling; }
   [[nodiscard]] bool is_behind_with_sending(uint32_t backbone_allowance) const;
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
   void review(PeerContext& context);
-  void flush_stale_reflectors(PeerContext& context);
+  void flush_stale_reflectors(PeerContext& context, bool of_former_pair);
   [[nodiscard]] Recovery::Progress recovery_progress() const;
   void note_work_of(const Peer& peer);
   // A border passes on no route that it has already, and paces the rest itself.
@@ -245,6 +256,11 @@ class Speaker {
   std::optional<uint64_t> size_when_host_filled_;  // of the table
   std::unique_ptr<Monitor> monitor_;               // only while the site has a collector
   SessionHistory history_;
+
+  struct ChangeOfPair {
+    Prefix compared_up_to;  // the new pair has sent all the former's routes before it
+  };
+  std::optional<ChangeOfPair> change_of_pair_;
 
   int64_t other_memory_bytes_ = 0;  // set before each slice
 

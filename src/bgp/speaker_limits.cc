@@ -46,16 +46,14 @@ Budget Speaker::budget() const {
   const uint64_t limit = uint64_t{limits.memory_mb} << 20;
   Budget budget{limits.routes, limit, limit / kFreeQueueShare, other_memory_bytes_};
   budget.backbone_routes = backbone_routes_of(config_->outline().customer);
-  if (budget.backbone_routes == BackboneRoutes::by_pe) {
-    const config::Site& site = config_->outline().site;
-    budget.paths_of_a_pe =
-        budget.routes * (site.reflectors.size() + (site.borders ? site.borders->addresses.size() : 0));
-  }
+  if (budget.backbone_routes == BackboneRoutes::by_pe)
+    budget.paths_of_a_pe = budget.routes * config_->outline().backbone_sessions();
+  if (change_of_pair_) allow_for_both_pairs(budget);
   if (!size_when_host_filled_) return budget;
   const uint64_t growth = growth_on_a_full_host(*size_when_host_filled_);
   const int64_t ceiling = static_cast<int64_t>(*size_when_host_filled_ + growth) + other_memory_bytes_;
-  budget.memory_bytes = std::min<uint64_t>(limit, std::max<int64_t>(ceiling, 0));
-  budget.is_cut_by_host = budget.memory_bytes < limit;
+  budget.is_cut_by_host = ceiling < static_cast<int64_t>(budget.memory_bytes);
+  if (budget.is_cut_by_host) budget.memory_bytes = std::max<int64_t>(ceiling, 0);
   budget.free_queue_bytes = std::min(budget.free_queue_bytes, growth);
   return budget;
 }

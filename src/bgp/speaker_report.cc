@@ -14,7 +14,8 @@ uint32_t Speaker::resets() const {
 }
 
 SessionStates Speaker::session_states() const {
-  SessionStates states{.reflectors_down = config_->outline().site.reflectors_and_borders()};
+  SessionStates states{.reflectors_down = config_->outline().site.reflectors};
+  std::ranges::copy(config_->outline().own_borders(), std::back_inserter(states.reflectors_down));
   if (recovery_.active() && std::ranges::any_of(peers_, &Peer::is_told)) states.untold.emplace();
   for (const Peer& peer : peers_) {
     if (peer.retired()) continue;
@@ -26,7 +27,9 @@ SessionStates Speaker::session_states() const {
       const auto hold_s = static_cast<uint32_t>(peer.session().established()->hold_time().count());
       if (states.shortest_hold_s == 0 || hold_s < states.shortest_hold_s) states.shortest_hold_s = hold_s;
     }
-    if (peer.is_reflector()) {
+    if (is_former_border(peer)) {
+      states.former_borders.push_back(peer.key().address.v4());
+    } else if (peer.is_reflector()) {
       states.has_reflector_fallen |= has_fallen;
       if (const RefusedRoute* route = peer.refused_route()) states.refused = *route;
       if (is_up)
@@ -74,9 +77,9 @@ std::vector<const Peer*> Speaker::awaited_routers() const {
 }
 
 Summary Speaker::summary() const {
-  const config::Site& site = config_->outline().site;
-  const size_t sessions = config_->neighbour_count() + site.reflectors.size() +
-                          (site.borders ? site.borders->addresses.size() : 0);
+  size_t sessions = config_->neighbour_count() + config_->outline().backbone_sessions();
+  if (change_of_pair_)
+    sessions += std::ranges::count_if(peers_, std::bind_front(&Speaker::is_former_border, this));
   const size_t monitor_bytes = monitor_ ? monitor_->memory_bytes() : 0;
   return {.revision = revision_,
           .sessions = static_cast<uint32_t>(sessions),

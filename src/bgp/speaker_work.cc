@@ -13,18 +13,6 @@ constexpr size_t kPullLimit = 1024;
 // A revision is in effect without a peer that is still not reading after this long.
 constexpr Duration kPatienceWithSlowReaders = 10s;
 
-// Returns when it is next due.
-Time review_borders(const PeerContext& context, const config::Site& site, const Peers& peers) {
-  std::array borders{routing::kNoPeer, routing::kNoPeer};
-  for (size_t index = 0; site.borders && index < std::min(borders.size(), site.borders->addresses.size());
-       ++index) {
-    const PeerKey key{site.core.vni, IpAddress::from(site.borders->addresses[index])};
-    const auto found = std::ranges::lower_bound(peers, key, {}, &Peer::key);
-    if (found != peers.end() && found->key() == key) borders[index] = found->id();
-  }
-  return context.table.review_borders(context.now, borders);
-}
-
 // What the other border has been sent.
 const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
   static const PublicRoutes kNone;
@@ -43,7 +31,7 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
     for (Peer& peer : peers_) peer.reprocess_routes(context);
     route_handling_ = kRouteHandling;
   }
-  review_borders(context, config_->outline().site, peers_);
+  review_borders(now);
   const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);
   const bool was_taking_away = table_.is_taking_away();
@@ -74,6 +62,7 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
   if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
 
   has_work_ = now >= readers_awaited_until_;  // no timer is left to end that wait
+  if (change_of_pair_) has_work_ |= advance_change_of_pair(context);
   has_paced_work_ = false;
   for (size_t index = 0; index < peers_.size(); ++index) glance_at(index);
   poll(now, out);
@@ -140,9 +129,13 @@ void Speaker::review(PeerContext& context) {
   has_doubted_pes_ = std::ranges::any_of(peers_, &Peer::has_doubted_pes);
   review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
-  if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)
+  if (const Time due = review_borders(now); now < due) review_at_ = std::min(review_at_, due);
+  if (const Time due = change_of_pair_ ? may_leave_former_borders_at() : kNever; now < due)
     review_at_ = std::min(review_at_, due);
-  if (!recovery_.deferring()) flush_stale_reflectors(context);
+  if (!recovery_.deferring()) {
+    flush_stale_reflectors(context, /*of_former_pair=*/false);
+    if (change_of_pair_) flush_stale_reflectors(context, /*of_former_pair=*/true);
+  }
 
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
@@ -159,18 +152,21 @@ void Speaker::review(PeerContext& context) {
 
 // Reflectors all carry the same routes. So once one has sent its table, the stale routes of another could
 // only outvote its withdrawals. A border may have a peer that the other lacks, which shows if we have heard
-// all that the other has said since.
-void Speaker::flush_stale_reflectors(PeerContext& context) {
+// all that the other has said since. A new pair may not have all routes yet, so it outvotes no former one.
+void Speaker::flush_stale_reflectors(PeerContext& context, bool of_former_pair) {
+  const auto takes_part = [&](const Peer& peer) {
+    return peer.is_reflector() && is_former_border(peer) == of_former_pair;
+  };
   routing::ByFamily<bool> in_step;
   Time up_since = kNever;
   for (const Peer& peer : peers_) {
-    if (!peer.is_reflector() || !peer.is_in_step()) continue;
+    if (!takes_part(peer) || !peer.is_in_step()) continue;
     const Channel* channel = peer.session().established();
     for (const Family family : kFamilies) in_step[family] |= channel->families().has(vpn(family));
     up_since = std::min(up_since, peer.session().changed_at());
   }
   for (Peer& peer : peers_) {
-    if (!peer.is_reflector()) continue;
+    if (!takes_part(peer)) continue;
     // If we have lost both, the one that is not back yet soon will be.
     const bool is_expected =
         peer.is_border() && context.now - kWaitForLateClients < up_since && up_since != kNever;

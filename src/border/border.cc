@@ -378,6 +378,7 @@ void Border::conclude(Time now) {
   }
   release_held_peers();
   if (restart_.active()) advance_restart(now);
+  if (!arrivals_.waiting.empty() || !arrivals_.served.empty()) advance_arrivals(now);
   if (sibling_.take_wish_for_share()) lend_share_if_idle(now);
   end_pause_if_due(now);
 }

@@ -145,6 +145,13 @@ class Border {
     std::map<Ipv4Address, Time> of_untold;
   };
 
+  // Clients that come from another pair.
+  struct Arrivals {
+    std::set<Ipv4Address> waiting;  // for the next round
+    std::set<Ipv4Address> served;   // by this one
+    std::set<Ipv4Address> awaited;  // the peers outside that have yet to acknowledge the routes of those
+  };
+
   template <class Archive>
   void saved_fields(Archive& archive) {
     Time no_pause = kNever;  // unused; see paused_until_
@@ -153,6 +160,7 @@ class Border {
             history_);
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
+    archive(arrivals_);
   }
 
   bool finish_loading(bool is_sound);
@@ -181,6 +189,8 @@ class Border {
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
 
+  void advance_arrivals(Time now);  // border_arrivals.cc
+
   // border_losses.cc
   void flush_outvoted_reflectors();
   [[nodiscard]] bool may_have_just_returned(Time now) const;
@@ -200,6 +210,7 @@ class Border {
   // border_work.cc
   void take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
   void read_backlogged_client(PeerContext& context);
+  void read(PeerContext& context, Peer& peer, Cost allowance);
   void write(PeerContext& context, Peer& peer, Cost allowance);
   void tell_ages(Time now, const Peer& client);
   void advance_restart(Time now);
@@ -238,6 +249,7 @@ class Border {
   Time refresh_reflectors_at_ = kNever;  // after a change of those
   Time reflectors_refreshed_at_{};
   bool has_dropped_copies_ = false;
+  Arrivals arrivals_;
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

@@ -169,7 +169,8 @@ void Border::list_clusters() {
   own_clusters_.clear();
   site_clusters_.clear();
   if (!site().borders) return;
-  own_clusters_ = site_clusters_ = site().borders->addresses;
+  std::ranges::copy(config_->outline().own_borders(), std::back_inserter(own_clusters_));
+  site_clusters_ = own_clusters_;
   for (const config::BorderPeer& peer : site().borders->peers) {
     if (peer.role == config::PeerRole::site && !peer.shutdown && !apart_.contains(peer.address))
       site_clusters_.push_back(peer.address);

@@ -19,7 +19,7 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   std::set<Ipv4Address> gone;
   bool is_asked_for_ages = false;
   take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) {
-    peer.read(context, allowance);
+    read(context, peer, allowance);
     is_asked_for_ages |= peer.take_question_about_ages();
     if (peer.is_gone()) gone.insert(peer.address());
   });
@@ -57,8 +57,13 @@ void Border::read_backlogged_client(PeerContext& context) {
   if (backlogged_.empty()) return;
   const auto drawn = static_cast<ptrdiff_t>(random_.below(backlogged_.size()));
   const Ipv4Address address = *std::next(backlogged_.begin(), drawn);
-  peers_.at(address).peer.read(context, kTurnCost);
+  read(context, peers_.at(address).peer, kTurnCost);
   update_status(address);
+}
+
+void Border::read(PeerContext& context, Peer& peer, Cost allowance) {
+  peer.read(context, allowance);
+  if (peer.take_arrival()) arrivals_.waiting.insert(peer.address());
 }
 
 void Border::write(PeerContext& context, Peer& peer, Cost allowance) {

@@ -168,11 +168,14 @@ std::optional<Path> as_long_lived_stale(Path path) {
 std::weak_ordering compare(const Path& a, const Path& b) {
   const bool compares_meds = read_as_path(a).neighbour == read_as_path(b).neighbour;
   const auto key = [&](const Path& path) {
-    return std::tuple(has_community(path, routing::kLlgrStale),
+    const size_t clusters = find_attribute(path.attributes, Type::cluster_list).size() / sizeof(Ipv4Address);
+    // A PE's own word on its route is the latest; another's copy of it may only be late.
+    const bool is_copy = a.next_hop == b.next_hop && clusters > 1;
+    return std::tuple(has_community(path, routing::kLlgrStale), is_copy,
                       ~number_in(path, Type::local_pref, routing::kDefaultLocalPref),
                       read_as_path(path).length, Reader(find_attribute(path.attributes, Type::origin)).u8(),
                       compares_meds ? number_in(path, Type::med) : 0, number_in(path, Type::originator_id),
-                      find_attribute(path.attributes, Type::cluster_list).size());
+                      clusters);
   };
   return key(a) <=> key(b);
 }

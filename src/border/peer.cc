@@ -181,7 +181,9 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
     end_of_rib_by_ = kNever;
     is_told_ = true;
   }
-  due_withdrawals_.on_acknowledged(unacknowledged_before - std::min(unacknowledged_before, unacknowledged()));
+  const uint64_t acknowledged = unacknowledged_before - std::min(unacknowledged_before, unacknowledged());
+  due_withdrawals_.on_acknowledged(acknowledged);
+  if (bytes_to_receipt_) *bytes_to_receipt_ -= std::min(*bytes_to_receipt_, acknowledged);
   session_.drop_old_connections();
   return reception != bgp::Session::Reception::unwanted;
 }

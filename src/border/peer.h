@@ -76,6 +76,10 @@ class Peer {
   void release(Rib& rib);
   // Whether it is time to ask the sibling about this client.
   bool take_question(Time now);
+  bool take_arrival() { return std::exchange(has_arrived_, false); }
+  // Whether it has acknowledged all that it was owed at begin_receipt(). See border_arrivals.cc.
+  void begin_receipt(Rib& rib);
+  bool has_given_receipt(const Rib& rib);
   // Has the session opened again, gracefully, if it offers the peer less than a new one would.
   void renew_offer() { renews_offer_ = has_short_offer_; }
 
@@ -158,6 +162,7 @@ class Peer {
                      apart_at_, dead_routes_, is_apart_, is_doubted_, is_told_);
     archive.advisory(unusable_, aged_rds_);
     archive(aged_rds_.told());
+    archive.advisory(bytes_to_receipt_);
     archive.require(session_.established() != nullptr ||
                     (aged_rds_.told().empty() && !aged_rds_.is_heeded() && !owes_end_of_rib_ &&
                      !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ && !is_held() &&
@@ -234,6 +239,7 @@ class Peer {
   Time keep_inside_at_ = kNever;
   Time apart_at_ = kNever;  // while a site's border is joined, but not in step
   std::optional<DeadRoutes> dead_routes_;
+  std::optional<uint64_t> bytes_to_receipt_;
   std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
   std::optional<config::PeerRole> role_;    // none for a client
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed
@@ -246,6 +252,7 @@ class Peer {
   bool has_short_offer_ = false;
   bool renews_offer_ = false;
   bool keeps_export_ = false;  // only within renew()
+  bool has_arrived_ = false;   // only from read() until it is taken
   bool only_external_ = false;
   bool owes_end_of_rib_ = false;
   bool owes_end_of_memberships_ = false;

@@ -64,7 +64,7 @@ uint32_t Border::resets() const {
 }
 
 bgp::SessionStates Border::session_states() const {
-  bgp::SessionStates states;
+  bgp::SessionStates states{.clients = static_cast<uint32_t>(peers_.size() - outside_.size())};
   for (const Ipv4Address address : outside_) {
     const bgp::Session& session = peers_.at(address).peer.session();
     if (const bgp::Channel* channel = session.established()) {

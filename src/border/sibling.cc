@@ -62,11 +62,10 @@ class Sibling::Listener final : public bgp::SessionListener {
 
 void Sibling::configure(Time now, const config::Router& own, bool is_running) {
   Listener listener(*this, now);
-  if (!is_running || !own.site.borders)
+  if (!is_running || own.own_borders().empty())
     return session_.stop(listener.lend(), {bgp::ErrorCode::deconfigured}, kNever);
   const bool is_first = own.border() == config::BorderId::a;
-  bgp::SessionSettings settings =
-      settings_for(own, own.site.borders->addresses.at(is_first ? 1 : 0), nullptr);
+  bgp::SessionSettings settings = settings_for(own, own.own_borders()[is_first ? 1 : 0], nullptr);
   settings.passive = false;
   session_.configure(listener.lend(), std::move(settings));
   if (session_.idle_until() == kNever) session_.release(now);

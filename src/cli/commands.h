@@ -41,6 +41,7 @@ struct Arguments {
   bool share_targets = false;
   bool keep_tokens = false;
   std::optional<uint64_t> revision;
+  std::optional<uint32_t> pairs;
   std::string comment;
   PatchArguments patch;
   std::string file;
@@ -81,6 +82,7 @@ void diff(const Arguments& arguments);
 void history(const Arguments& arguments);
 void rollback(const Arguments& arguments);
 void rename_tenant(const Arguments& arguments);
+void spread(const Arguments& arguments);
 void confirm(const Arguments& arguments);
 void backup(const Arguments& arguments);
 void restore(const Arguments& arguments);

@@ -4,6 +4,7 @@
 
 #include "cli/command_line.h"
 #include "cli/configuring/reflector.h"
+#include "config/borders.h"
 #include "manual/manual.h"
 #include "version/build_name.h"
 
@@ -110,6 +111,13 @@ class Syntax : public CommandLine {
     renaming.add_option("tenant", arguments_.name, "For a customer that names none, its own name")
         ->required();
     renaming.add_option("to", arguments_.new_name)->required();
+    auto& spreading =
+        with_timeout(add("spread", spread, "Move tenants, live, until the pairs of borders have equal shares",
+                         "spread --pairs 2"));
+    spreading
+        .add_option("--pairs", arguments_.pairs, "Use only the first so many, so that the others can go")
+        ->check(CLI::Range(1, int{config::kMostPairs}));
+    spreading.add_flag("--check", arguments_.dry_run, "Show the first step, and change nothing");
     add("backup", backup, "Save the site's config, secrets included, in a new file that only you can read",
         "backup ams.backup")
         .add_option("file", arguments_.file)

@@ -1,14 +1,16 @@
 #pragma once
 
-// A site's two borders: route reflectors that Perch runs itself, as sandboxes. Every customer's sandbox is a
-// client of both, and only they have sessions to the backbone. See docs/backbone.md.
+// A site's borders: route reflectors that Perch runs itself, as sandboxes, in pairs. Every customer's sandbox
+// is a client of both of one pair, and only they have sessions to the backbone. See docs/backbone.md.
 
 #include "config/customer.h"
 
 namespace perch::config {
 
-enum class BorderId : uint8_t { a, b };
+enum class BorderId : uint8_t { a, b };  // within its pair
 inline constexpr std::array kBorderIds{BorderId::a, BorderId::b};
+
+inline constexpr PairNumber kMostPairs = 16;
 
 enum class PeerRole : uint8_t {
   reflector,  // the operator's, or any other PE: VPNv4 and VPNv6
@@ -23,7 +25,7 @@ enum class Vpns : uint8_t { external, all };
 struct BorderPeer {
   Ipv4Address address;  // on the core subnet, or beyond its gateways
   PeerRole role = PeerRole::reflector;
-  std::optional<BorderId> border;  // the one that has this session; with none, each has one
+  std::optional<BorderId> border;  // the one of each pair that has this session; with none, each has one
   // `all` joins sites through a reflector, with no session between their borders. Off, as one full site has
   // as many routes as BIRD can reflect. Turn it on for small sites. See journal/borders-in-a-site.md.
   Vpns vpns = Vpns::external;
@@ -46,21 +48,32 @@ struct InternetTargets {
 };
 
 struct Borders {
-  std::vector<Ipv4Address> addresses;  // by BorderId; the controller fills them in if they are left out
+  std::vector<Ipv4Address> addresses;  // by pair and BorderId; the controller adds those that are left out
   std::vector<BorderPeer> peers;
   std::optional<InternetTargets> internet_targets;
   uint32_t memory_mb = 1024;  // of each
   // Signs the sessions between sandboxes and borders (RFC 2385), which cross the core circuit. The controller
   // draws it at random if it is left out.
   std::string client_password;
+  // Divides the site's routes among so many threads. One if it is left out, as each pair costs every peer two
+  // more sessions. Raise it when `perch status` says so. See journal/pairs-of-borders.md.
+  std::optional<PairNumber> pairs;
 
+  [[nodiscard]] PairNumber pair_count() const { return pairs.value_or(1); }
+  [[nodiscard]] size_t count() const { return kBorderIds.size() * pair_count(); }
+  // By BorderId. Empty if there is no such pair, or its addresses have yet to be filled in.
+  [[nodiscard]] std::span<const Ipv4Address> addresses_of(PairNumber pair) const;
+  // Of the sandbox at that place in `addresses`.
+  [[nodiscard]] static std::string name_at(size_t index);
+  // `peers`, and the borders of the other pairs, which it joins as it does another site's.
+  [[nodiscard]] std::vector<BorderPeer> peers_of(PairNumber pair) const;
+
+  [[nodiscard]] Format since(const void* field) const { return field == &pairs ? kPairsFormat : Format{}; }
   bool operator==(const Borders&) const = default;
 };
 
-// The name of a border's sandbox. No customer's name has a colon.
-constexpr std::string_view name_of(BorderId id) { return id == BorderId::a ? "border:a" : "border:b"; }
-constexpr bool is_border_name(std::string_view name) {
-  return name == name_of(BorderId::a) || name == name_of(BorderId::b);
-}
+// The name of a border's sandbox: border:a and border:b, then border:2a and so on. No customer's has a colon.
+std::string name_of(BorderId id, PairNumber pair = 1);
+constexpr bool is_border_name(std::string_view name) { return name.starts_with("border:"); }
 
 }  // namespace perch::config

@@ -196,6 +196,8 @@ struct Limits {
 // What a customer is sent of the Internet's routes. A gateway sends them, and is sent all public prefixes.
 enum class Internet : uint8_t { none, default_route, full, gateway };
 
+using PairNumber = uint8_t;  // of a site's borders, from 1
+
 struct Customer {
   std::string name;
   Identity identity;
@@ -224,9 +226,15 @@ struct Customer {
   Internet internet = Internet::none;
   std::vector<Prefix> public_prefixes;  // all that it may announce to the Internet, and send from
   std::string description;
+  // Left out of a document, the stored one stays, or the controller chooses. The first is stored as none.
+  std::optional<PairNumber> border_pair;
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? name : tenant; }
-  [[nodiscard]] Format since(const void* field) const { return field >= &tenant ? kTenantFormat : Format{}; }
+  [[nodiscard]] PairNumber pair() const { return border_pair.value_or(1); }
+  [[nodiscard]] Format since(const void* field) const {
+    if (field == &border_pair) return kPairsFormat;
+    return field >= &tenant ? kTenantFormat : Format{};
+  }
   bool operator==(const Customer&) const = default;
 };
 

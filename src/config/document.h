@@ -70,7 +70,7 @@ struct Backup {
       false;  // set by every writer; parse_document() upgrades the backups of format 4, which lack it
   std::string records;  // tokens, history and audit log; see controller/api/backup.h
   std::string records_sha256;
-  std::vector<uint32_t> border_ids;  // by BorderId
+  std::vector<uint32_t> border_ids;  // as Borders::addresses
 
   bool operator==(const Backup&) const = default;
 };

@@ -113,7 +113,7 @@ SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), 
 SCHEMA(Customer, REQUIRED(name), KEY(description), KEY(tenant), KEY(identity), KEY(vpn), KEY(internet),
        KEY(public_prefixes), KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(advertise_connected),
        KEY(max_paths), KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits), KEY(expected_routes),
-       KEY(preferred_host));
+       KEY(preferred_host), KEY(border_pair));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu), KEY(remote_subnets));
@@ -124,7 +124,8 @@ SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(border), KEY(vpns), KEY(md5
 SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence::required),
        key<ExtendedForm<kTarget>>("defaults", &T::defaults, Presence::required),
        key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));
-SCHEMA(Borders, KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb), KEY(client_password));
+SCHEMA(Borders, KEY(pairs), KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb),
+       KEY(client_password));
 SCHEMA(EvpnPeer, REQUIRED(address), REQUIRED(asn), KEY(rack), KEY(md5_password));
 SCHEMA(EvpnTarget, KEY(first_vni), KEY(last_vni), KEY_AS(target, ExtendedForm<kTarget>), KEY(asn), KEY(form));
 SCHEMA(Evpn, REQUIRED(asn), REQUIRED(peers), KEY(route_targets), KEY(learning_switches), KEY(hold_s));

@@ -110,7 +110,14 @@ Router router_of(CustomerId id, Revision revision, const Site& site, Customer cu
     neighbour.description.clear();
     neighbour.from_template = {};
   }
-  return {.id = id, .revision = revision, .site = without_shared(site), .customer = std::move(customer)};
+  Router router{
+      .id = id, .revision = revision, .site = without_shared(site), .customer = std::move(customer)};
+  if (router.border() && site.borders) {
+    router.site.borders->peers = site.borders->peers_of(router.customer.pair());
+    router.site.recovery_updates_per_s =
+        std::max(site.recovery_updates_per_s / site.borders->pair_count(), 1U);
+  }
+  return router;
 }
 
 std::optional<Problem> SharedChecker::check(const Customer& customer) {

@@ -87,8 +87,9 @@ struct Site {
   std::vector<RpkiCache> rpki_caches;  // the preferred one first
   std::optional<Evpn> evpn;            // for switches that do not learn from VXLAN
 
-  // Those with which each customer's sandbox has a session: `reflectors`, and then the borders.
+  // Those with which a customer's sandbox may have a session: `reflectors`, and then every pair's borders.
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;
+  [[nodiscard]] std::optional<size_t> border_index_of(Ipv4Address address) const;  // in `borders.addresses`
   [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
 
   [[nodiscard]] Format since(const void* field) const {
@@ -104,23 +105,27 @@ struct Router {
   Site site;
   Customer customer;
 
-  // None for a customer's sandbox. A border's `customer` has only a name, an identity and limits.
+  // None for a customer's sandbox. A border's `customer` has only a name, an identity, limits and its pair.
   [[nodiscard]] std::optional<BorderId> border() const {
-    for (const BorderId id : kBorderIds) {
-      if (customer.name == name_of(id)) return id;
-    }
-    return std::nullopt;
+    if (!is_border_name(customer.name)) return std::nullopt;
+    return customer.name.ends_with('a') ? BorderId::a : BorderId::b;
   }
+  // The pair that it is a client or a member of, by BorderId. Empty in a site without borders.
+  [[nodiscard]] std::span<const Ipv4Address> own_borders() const {
+    return site.borders ? site.borders->addresses_of(customer.pair()) : std::span<const Ipv4Address>();
+  }
+  [[nodiscard]] size_t backbone_sessions() const { return site.reflectors.size() + own_borders().size(); }
   bool operator==(const Router&) const = default;
 };
 
 // It names neither borders nor reflectors, and its core has what borders need.
 [[nodiscard]] bool has_borders_by_default(const Site& site);
 
-// The last two addresses of the pool but one, which may be the subnet's broadcast address.
-[[nodiscard]] std::vector<Ipv4Address> default_border_addresses(const Core& core);
+// The last two addresses of the pool but one, which may be the subnet's broadcast address. Each further pair
+// has the two below.
+[[nodiscard]] std::vector<Ipv4Address> default_border_addresses(const Core& core, PairNumber pairs = 1);
 
 // The sandbox of a border, whose address must be filled in. The controller completes its identity.
-[[nodiscard]] Customer border_sandbox(const Borders& borders, BorderId id);
+[[nodiscard]] Customer border_sandbox(const Borders& borders, BorderId id, PairNumber pair = 1);
 
 }  // namespace perch::config

@@ -3,13 +3,17 @@
 namespace perch::config {
 namespace {
 
-constexpr size_t kMaxPeers = 128;
+constexpr size_t kMaxPeers = 512;
 constexpr uint8_t kLongestPoolWithBorders = 29;
 
 void check_addresses(Checker& check, const Site& site, const std::vector<Ipv4Address>& addresses) {
-  check.require(addresses.size() == kBorderIds.size(), "addresses", "must have two entries, or be left out");
+  check.require(addresses.size() % kBorderIds.size() == 0, "addresses",
+                "must have two entries for each pair, or be left out");
+  check.require(addresses.size() <= site.borders->count(), "addresses",
+                "has {} entries, but `pairs` is {}; give two entries for each pair, or leave them out",
+                addresses.size(), site.borders->pair_count());
   std::set<Ipv4Address> seen;
-  check.each("addresses", addresses, kBorderIds.size(), [&](Ipv4Address address) {
+  check.each("addresses", addresses, SIZE_MAX, [&](Ipv4Address address) {
     check.host_of("", IpAddress::from(address), site.core.subnet);
     check.unique("", seen, address);
     check.require(std::ranges::count(site.core.gateways, address) == 0, "", "{} is a gateway's", address);
@@ -49,6 +53,7 @@ void check_borders(Checker& check, const Site& site) {
   check.require(!borders.addresses.empty() || site.core.sandbox_addresses.length <= kLongestPoolWithBorders,
                 "core.sandbox_addresses", "is too small to hold the borders too; set borders.addresses");
   check.within("borders", [&] {
+    check.range("pairs", borders.pair_count(), 1, kMostPairs);
     if (!borders.addresses.empty()) check_addresses(check, site, borders.addresses);
     std::set<Ipv4Address> seen;
     check.each("peers", borders.peers, kMaxPeers, [&](const BorderPeer& peer) {

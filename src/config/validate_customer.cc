@@ -41,6 +41,7 @@ class CustomerChecker {
     check_.range("max_paths", c.max_paths, 1, kMaxPaths);
     check_.within("limits", [&] { check_limits(c.limits); });
     if (!c.preferred_host.empty()) check_.name("preferred_host", c.preferred_host);
+    check_.range("border_pair", c.pair(), 1, kMostPairs);
     return check_.problem();
   }
 

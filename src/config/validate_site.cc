@@ -74,13 +74,18 @@ std::optional<Problem> validate(const Site& site) {
 }
 
 std::optional<Problem> validate(const Router& router) {
-  if (auto problem = validate(router.site)) return problem;
+  Site site = router.site;
+  // router_of() has added the other pairs.
+  if (site.borders)
+    std::erase_if(site.borders->peers, [&](const BorderPeer& peer) { return site.border_at(peer.address); });
+  if (auto problem = validate(site)) return problem;
   Checker check;
   check.allows_copies_of_shared = true;
   // No text harms a sandbox, and a host that refused what the owner runs would leave it with no shadow.
   check.allows_any_text = true;
   if (!router.border()) return check_customer(check, router.customer);
-  if (router.site.border_at(router.customer.identity.address.value_or(Ipv4Address{})) != router.border())
+  if (router.own_borders().empty() ||
+      router.own_borders()[raw(*router.border())] != router.customer.identity.address)
     return Problem{"identity.address", "is not the one that the site gives this border"};
   Customer unnamed = router.customer;
   unnamed.name = "border";

@@ -268,6 +268,7 @@ class Controller::State {
       to_proto(self_, *message.mutable_hello()->mutable_process());
       message.mutable_hello()->set_certificate_ends_at(options_.certificate_ends_at);
       message.mutable_hello()->set_build(options_.build);
+      message.mutable_hello()->set_newest_format(raw(kFormats.newest));
       message.mutable_hello()->set_rack(options_.rack);
       message.mutable_hello()->set_voting(options_.is_voting());
       message.mutable_hello()->set_role(proto::ROLE_CONTROLLER);

@@ -4,6 +4,7 @@
 #include "controller/api/evpn_views.h"
 #include "controller/api/session_problems.h"
 #include "controller/api/views.h"
+#include "controller/site/border_pairs.h"
 #include "controller/site/outages.h"
 #include "controller/site/well_customers.h"
 
@@ -69,6 +70,8 @@ void measure_borders(const Cell& cell, Metrics& metrics) {
   metrics.add(
       {"border_sessions_down", "Sessions between borders and routers outside the site that are down."},
       sessions_down);
+  metrics.add({"border_pairs_lacking", "Further pairs of borders that the site's routes need."},
+              static_cast<size_t>(std::max(pairs_needed(cell) - pair_count(cell.site.get()), 0)));
   const auto lacks_routes = [](const SessionFault& fault) { return fault.kind == "border_lacks_routes"; };
   metrics.add({"borders_lacking_routes", "Borders that have dropped routes for lack of memory."},
               static_cast<size_t>(std::ranges::count_if(find_border_faults(cell), lacks_routes)));

@@ -90,6 +90,15 @@ class Table {
   // finds that out, and otherwise removes those that may; see lost_border.h.
   bool outvote_stale(PeerId peer);
 
+  struct Successor {
+    PeerId former;
+    PeerId next;
+  };
+  enum class Comparison : uint8_t { unfinished, lacks_one, has_all };
+  // Whether each `next` has sent every route that its `former` has. It looks at a slice of the table, and
+  // leaves `position` where it has to go on, or at a prefix that is lacking.
+  Comparison compare(std::span<const Successor> successors, Prefix& position);
+
   // --- Routes in. The prefixes of a call are of one family, and have no host bits.
 
   // Each takes prefixes until `allowance` is spent, but one at least, and returns how many.

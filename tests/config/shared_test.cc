@@ -51,6 +51,20 @@ std::string problem_with(std::string_view from, std::string_view to) {
   return problem ? to_string(*problem) : "";
 }
 
+TEST(Shared, ABorderIsSentTheOtherPairsAsPeersAndItsShareOfTheBudget) {
+  const Site site{
+      .recovery_updates_per_s = 1000,
+      .borders = Borders{.addresses = {{1}, {2}, {3}, {4}}, .client_password = "secret", .pairs = 2}};
+  const Router router = router_of({}, {}, site, border_sandbox(*site.borders, BorderId::b, 2));
+  EXPECT_EQ(router.customer.name, "border:2b");
+  EXPECT_EQ(router.site.recovery_updates_per_s, 500);
+  const std::vector<BorderPeer>& peers = router.site.borders->peers;
+  EXPECT_THAT(peers,
+              ElementsAre(Field(&BorderPeer::border, BorderId::a), Field(&BorderPeer::border, BorderId::b)));
+  EXPECT_EQ(peers[1].address, Ipv4Address{2});
+  EXPECT_NE(peers[1].md5_password, "secret");
+}
+
 TEST(Shared, ASandboxIsSentWhatItUsesAndNoMore) {
   Document document = parsed(kDocument);
   fill_templates(document.customers[0], document.site->shared);

@@ -330,7 +330,8 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   report.set_bytes_copied(holding.bytes_copied);
   if (!holding.has_copy) return report;
   report.set_revision_in_effect(raw(holding.config.revision));
-  report.set_routes(holding.config.customer.expected_routes);
+  const auto routes = stage_.routes.find(holding.config.customer.name);
+  report.set_routes(routes != stage_.routes.end() ? routes->second : holding.config.customer.expected_routes);
   report.set_memory_bytes(size_of(holding.config));
   report.set_sessions(holding.config.customer.neighbours.size() + 2);
   report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);

@@ -123,6 +123,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   const bool is_newer = std::ranges::count(shape_.newer_format, machine.name()) != 0;
   hello.set_oldest_format(raw(is_newer ? after(kFormats.newest) : kFormats.oldest));
   hello.set_newest_format(raw(is_newer ? after(kFormats.newest) : kFormats.newest));
+  if (stage.of_0_2_1.contains(machine.name())) hello.set_newest_format(raw(kTenantFormat));
   std::vector<Endpoint> endpoints;
   for (const Peer& peer : peers_) endpoints.push_back({peer.address, sim::kFabricPort});
   return std::make_unique<ScriptedNode>(std::move(hello), endpoints, machine, stage);
@@ -231,7 +232,8 @@ bool TestSite::settles(Duration limit) {
                                   ? std::ranges::all_of(customers(), has_shadow)
                                   : counts["protected"] == counts["desired"];
     return is_protected && counts["in_effect"] == counts["desired"] && status["moving"] == 0 &&
-           with_second_copy() == counts["desired"].get<int>() + (status.contains("borders") ? 2 : 0);
+           with_second_copy() ==
+               counts["desired"].get<int>() + status.value("/borders/desired"_json_pointer, 0);
   });
 }
 

@@ -12,7 +12,7 @@ using testing::AllOf;
 using testing::HasSubstr;
 
 constexpr Formats kLastRelease{Format{1}, Format{4}};
-constexpr Formats kNextRelease{kFormats.newest, after(kFormats.newest)};
+constexpr Formats kNextRelease{kFormats.oldest, after(kFormats.newest)};
 constexpr Formats kOnlyNew{after(kFormats.newest), after(kFormats.newest)};
 
 class MixedSite : public SiteTest {
@@ -51,7 +51,7 @@ class MixedSite : public SiteTest {
 
 TEST_F(MixedSite, SandboxesAndGatesMoveBothWays) {
   start({{"host-0", kNextRelease}, {"host-1", kNextRelease}, {"io-0", kNextRelease}});
-  EXPECT_EQ(format(), raw(kFormats.newest));
+  EXPECT_EQ(format(), raw(kFormats.oldest));
   for (const char* to : {"host-0", "io-0", "host-2", "io-1", "host-1", "io-0", "host-2", "host-0"}) move(to);
   expect_that_nobody_noticed();
 }
@@ -62,7 +62,7 @@ TEST_F(MixedSite, IsPatchedToTheNextReleaseAndBack) {
     for (const char* node : {"host-0", "io-0", "host-1"}) {
       patch(node, formats);
       ASSERT_TRUE(settles()) << admin.complaint();
-      EXPECT_EQ(format(), raw(kFormats.newest)) << "the controllers know no other";
+      EXPECT_EQ(format(), raw(kFormats.oldest)) << "the config needs no other";
       move(node);
     }
   }
@@ -74,7 +74,7 @@ TEST_F(MixedSite, RefusesAnIncompatibleHostBeforeAnythingMoves) {
   patch("host-2", kOnlyNew);
   call("POST", "undrain", {{"nodes", {"host-2"}}});
 
-  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 6-6"), HasSubstr("allow 5-5"));
+  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 7-7"), HasSubstr("allow 5-6"));
   EXPECT_THAT(refusal(customer + "/move", {{"to", "host-2"}}), names_both);
 
   call("POST", "drain", {{"nodes", {"host-0"}}});

@@ -12,6 +12,8 @@ using Records = std::map<std::string, std::string>;
 
 class GoldenRecords : public OperationsTest {
  protected:
+  using OperationsTest::OperationsTest;
+
   Buffer store_a_site() {
     start_customers();
     drain({"host-1"});
@@ -41,6 +43,33 @@ TEST_F(GoldenRecords, AreReadWhole) {
   EXPECT_FALSE(config::validate(stored->catalog.site.value()));
   EXPECT_EQ(stored->nodes.at("host-1").drain, controller::DrainMark::keep_protection);
   EXPECT_TRUE(stored->revisions.contains(stored->catalog.revision));
+}
+
+class GoldenRecordsOfPairs : public GoldenRecords {
+ protected:
+  GoldenRecordsOfPairs() : GoldenRecords(with_two_pairs(equal_customers(2, 100)), {.hosts = 6}) {}
+
+  static lab::Scenario with_two_pairs(lab::Scenario scenario) {
+    scenario.fleet.backbone = lab::Backbone::borders;
+    scenario.fleet.border_pairs = 2;
+    return scenario;
+  }
+};
+
+TEST_F(GoldenRecordsOfPairs, AreReadWhole) {
+  const auto records = load<Records>(test::golden_file("6.etcd", [this] { return store_a_site(); }));
+  ASSERT_TRUE(records);
+  controller::Listing listing;
+  for (const auto& [key, value] : records.value()) listing.entries.push_back({key, value});
+
+  const auto stored = controller::decode_state(listing);
+  ASSERT_TRUE(stored) << stored.error().message << ": " << test::kAdvice;
+  EXPECT_EQ(controller::unpack(records.value().at(controller::keys::kCatalog))->format, kPairsFormat);
+  EXPECT_FALSE(config::validate(stored->catalog.site.value()));
+  EXPECT_EQ(stored->catalog.site.value().borders.value().pair_count(), 2);
+  std::multiset<int> pairs;
+  for (const auto& [id, record] : stored->customers) pairs.insert(record.config.pair());
+  EXPECT_EQ(pairs, std::multiset({1, 1, 1, 2, 2, 2})) << "a customer and two borders in each";
 }
 
 }  // namespace

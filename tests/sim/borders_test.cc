@@ -9,11 +9,12 @@ namespace {
 
 class BehindBorders : public OperationsTest {
  protected:
-  explicit BehindBorders(uint32_t customers = 1)
-      : OperationsTest(with_borders(equal_customers(customers, 500)), {.io_nodes = 4, .hosts = 8}) {}
+  explicit BehindBorders(uint32_t customers = 1, uint32_t pairs = 1)
+      : OperationsTest(with_borders(equal_customers(customers, 500), pairs), {.io_nodes = 4, .hosts = 8}) {}
 
-  static lab::Scenario with_borders(lab::Scenario scenario) {
+  static lab::Scenario with_borders(lab::Scenario scenario, uint32_t pairs = 1) {
     scenario.fleet.backbone = lab::Backbone::borders;
+    scenario.fleet.border_pairs = pairs;
     return scenario;
   }
 
@@ -46,6 +47,26 @@ class BehindBorders : public OperationsTest {
     return total;
   }
 };
+
+class BehindThreePairs : public BehindBorders {
+ protected:
+  BehindThreePairs() : BehindBorders(2, 3) {}  // the third has no customer
+};
+
+TEST_F(BehindThreePairs, PatchingEveryHostTellsNobodyAnything) {
+  for (Machine* node : site.hosts()) {
+    drain({node->name()});
+    ASSERT_TRUE(becomes("nodes/" + node->name(), "/drain/state", "done"));
+    reboot({node->name()});
+  }
+  expect_that_nobody_noticed();
+}
+
+TEST_F(BehindThreePairs, ABorderThatHasLostBothHostsWaitsOnlyForItsOwnClients) {
+  reboot(nodes_of("border:2a"));
+  EXPECT_EQ(call("GET", "customers/border:2a")["state"], "serving");
+  EXPECT_EQ(finish().packets_lost, 0U);
+}
 
 TEST_F(BehindBorders, PatchingEveryNodeTellsNobodyAnything) {
   for (const Site::Machines* role : {&site.hosts(), &site.io_nodes()}) {

@@ -51,6 +51,8 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"gate", "host"}));
   app.add_option("--backbone", chosen_variant().backbone, "With whom the sandboxes peer")
       ->check(CLI::IsMember({"direct", "borders"}));
+  app.add_option("--border-pairs", chosen_variant().border_pairs, "Of each site that has borders")
+      ->check(CLI::Range(1U, perch::lab::kMaxBorderPairs));
   app.add_flag("--plain", chosen_variant().is_plain, "Switches send plain VXLAN, which kernels forward");
   app.add_flag("--two-builds", chosen_variant().has_two_builds, "Hosts run two builds whose BGP differs");
   std::string file;

@@ -51,10 +51,9 @@ void Operator::make_next_change() {
 }
 
 void Operator::move() {
-  const size_t index = random_.below(configs_.size() + (plan_.has_borders() ? lab::kBorders : 0));
-  const std::string_view customer = index < configs_.size()
-                                        ? plan_.customer(index).local_name
-                                        : name_of(config::BorderId(index - configs_.size()));
+  const size_t index = random_.below(configs_.size() + plan_.borders());
+  const std::string customer = index < configs_.size() ? plan_.customer(index).local_name
+                                                       : config::Borders::name_at(index - configs_.size());
   const std::string& to = any_node().name();
   narrate(timeline_, fmt::format("move {} to {}", customer, to));
   client_.change(fmt::format("/v1/customers/{}/move", customer), {{"to", to}});

@@ -10,12 +10,14 @@ struct Variant {
   bool is_plain = false;  // VXLAN, which the I/O nodes' kernels forward
   std::string backbone;
   bool has_two_builds = false;
+  uint32_t border_pairs = 0;
 
   [[nodiscard]] lab::Scenario applied_to(lab::Scenario scenario) const {
     if (!forwarding.empty()) scenario.fleet.forwarding = forwarding;
     if (is_plain) scenario.load.framing = lab::LoadFraming::plain;
     if (!backbone.empty())
       scenario.fleet.backbone = backbone == "borders" ? lab::Backbone::borders : lab::Backbone::direct;
+    if (border_pairs != 0) scenario.fleet.border_pairs = border_pairs;
     return scenario;
   }
 };

@@ -98,3 +98,13 @@ def test_every_rule_of_the_pair_is_needed(weakening):
 @pytest.mark.parametrize("rule, world", [(1, "lag"), (2, "drain"), (2, "stall"), (3, "return")])
 def test_no_other_design_of_the_pair_holds(rule, world):
     assert "assertion violated" in check(f"borders {WORLDS[world]} -DRULE={rule}").stdout
+
+
+def test_a_change_of_pair_withdraws_no_live_route():
+    done = check("pairs")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("weakening", range(1, 6))
+def test_every_rule_of_a_change_of_pair_is_needed(weakening):
+    assert_caught("pairs", weakening)

@@ -90,6 +90,7 @@ FAULTS = [
     ("PerchLeftDrained", "perch_nodes_left_drained{}", "2x20"),
     ("PerchFastPathLost", "perch_nodes_without_fast_path{}", "1x20"),
     ("PerchRoutesDropped", "perch_customers_refusing_routes{}", "1x20"),
+    ("PerchBordersTooFew", "perch_border_pairs_lacking{}", "1x20"),
     ("PerchRpkiLost", 'perch_rpki_problem{problem="no_rpki_data"}', "1x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),

@@ -27,6 +27,7 @@ REQUESTS = [
     ("POST", "/v1/customers/branch-0/clear", {"peer": "all", "kind": "prefix_limit"}, 200),
     ("POST", "/v1/customers/bakery/pardon", None, 200),
     ("POST", "/v1/tenants/bakery/rename?diff=true", {"to": "bakers"}, 200),
+    ("POST", "/v1/borders/spread", {}, 409),
     ("DELETE", "/v1/customers/bakery", None, 200),
     ("GET", "/v1/customers/bakery", None, 404),
     ("GET", "/v1/customers?search=branch&limit=2&after=branch-0", None, 200),
@@ -119,6 +120,8 @@ def test_a_borders_claims_fit_their_description():
     target = "/v1/customers/border:a/show/claims?prefix=0.0.0.0/0"
     with running_fleet("tests/web/borders.yaml") as fleet:
         status, answer = fleet.sites[0].ask("GET", target)
+        validate(fleet.sites[0].ask("GET", "/v1/borders")[1], OPERATIONS["GET", "/v1/borders"]["responses"]["200"])
+        validate(fleet.sites[0].ask("POST", "/v1/borders/spread", {})[1], OPERATIONS["POST", "/v1/borders/spread"]["responses"]["200"])
     assert status == 200, answer
     validate(answer, OPERATIONS["GET", "/v1/customers/{name}/show/claims"]["responses"]["200"])
 

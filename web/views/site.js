@@ -28,6 +28,8 @@ const counts = (status) => status.customers && figures({
   Protected: share(status.customers.protected, status.customers.desired),
   "Config in effect": share(status.customers.in_effect, status.customers.desired),
   ...(status.borders && { Borders: share(status.borders.ready, status.borders.desired) }),
+  ...(status.border_pairs?.needed > status.border_pairs?.configured
+      && { "Pairs of borders needed": share(status.border_pairs.configured, status.border_pairs.needed) }),
   Hosts: share(status.hosts.ready, status.hosts.desired),
   "I/O nodes": share(status.io_nodes.ready, status.io_nodes.desired),
   Switches: share(status.switches.ready, status.switches.desired),

@@ -12,10 +12,12 @@ BorderClients::BorderClients(const config::Site& site, config::BorderPeer reflec
       asn_(site.asn),
       is_adjacent_(site.core.subnet.contains(IpAddress::from(session_.address))) {
   std::vector<Ipv4Address> addresses = site.borders.value().addresses;
-  if (addresses.empty()) addresses = config::default_border_addresses(site.core);
-  for (const config::BorderId id : config::kBorderIds) {
-    if (session_.is_peer_of(id))
-      borders_.push_back({fmt::format("{}/{}", site.name, config::name_of(id)), addresses.at(raw(id))});
+  const auto defaults = config::default_border_addresses(site.core, site.borders->pair_count());
+  while (addresses.size() < defaults.size()) addresses.push_back(defaults[addresses.size()]);
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (session_.is_peer_of(config::kBorderIds[index % config::kBorderIds.size()]))
+      borders_.push_back(
+          {fmt::format("{}/{}", site.name, config::Borders::name_at(index)), addresses[index]});
   }
 }
 

@@ -1,6 +1,7 @@
 // Commands that make revisions of the config, compare them and go back to them.
 
 #include <random>
+#include <thread>
 
 #include <fmt/ranges.h>
 
@@ -237,6 +238,22 @@ uint64_t before_latest(const Json& revisions, const std::string& caller, const s
   return before;
 }
 
+void wait_until_former_pairs_are_left(Client& client, double timeout_s) {
+  const auto until = std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(500))) {
+    const Json pairs = client.get("/v1/borders").value("pairs", Json::array());
+    const auto held =
+        std::ranges::find_if(pairs, [](const Json& pair) { return !pair.at("leaving").empty(); });
+    if (held == pairs.end()) return;
+    if (std::chrono::steady_clock::now() < until) continue;
+    give_up(
+        Cause::failed,
+        "customer {0} has yet to leave pair {1}, and uses both until the new one has all its routes; compare "
+        "the borders in `perch show peers {0}`",
+        held->at("leaving").front().get<std::string>(), text_at(*held, "pair"));
+  }
+}
+
 }  // namespace
 
 void apply(const Arguments& arguments) {
@@ -302,6 +319,30 @@ void rename_tenant(const Arguments& arguments) {
   const config::Document nothing_else;
   report(client, arguments, submit(client, noted, path, Json{{"to", arguments.new_name}}.dump(), query),
          &nothing_else);
+}
+
+void spread(const Arguments& arguments) {
+  Client client(arguments.api);
+  const Json request = arguments.pairs ? Json{{"pairs", *arguments.pairs}} : Json::object();
+  const auto take_step = [&](Query query) {
+    return submit(client, arguments, "/v1/borders/spread", request.dump(), std::move(query));
+  };
+  if (arguments.dry_run) return report(client, arguments, take_step({{"diff", "true"}}), nullptr);
+  Json steps = Json::array();
+  while (true) {
+    wait_until_former_pairs_are_left(client, arguments.timeout_s);
+    const Json step = take_step({});
+    const std::set<std::string> moved = step.at("changed");
+    if (moved.empty()) break;
+    steps.push_back(step);
+    if (!arguments.json) {
+      fmt::print("revision {} moves {} {}\n", text_at(step, "revision"), moved.size(),
+                 moved.size() == 1 ? "customer" : "customers");
+      std::fflush(stdout);
+    }
+    wait_until_in_effect(client, {moved}, step.at("revision"), arguments.timeout_s);
+  }
+  arguments.json ? print_json({{"steps", steps}}) : fmt::print("the customers are spread\n");
 }
 
 void confirm(const Arguments& arguments) {

@@ -69,6 +69,7 @@ void get_borders(const Arguments& arguments) {
               {"OWNER", "owner"},
               {"SHADOW", "shadow"},
               {"PEERS", sessions_up},
+              {"CLIENTS", "clients"},
               {"ROUTES", "routes"},
               bytes_column("MEMORY", "memory_bytes"),
               {"MOVING-TO", "move/to"},

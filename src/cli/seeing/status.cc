@@ -22,6 +22,12 @@ void print_counts(const Json& status) {
     const Json& count = status[key];
     std::string line = fmt::format("{}/{} ready", text_at(count, "ready"), text_at(count, "desired"));
     if (key == std::string_view("controllers")) line += ", leader " + text_at(status, "leader");
+    if (key == std::string_view("borders") && status.contains("border_pairs")) {
+      const Json& pairs = status["border_pairs"];
+      if (pairs.at("needed") > pairs.at("configured"))
+        line += fmt::format(", but their routes need {} pairs; raise site.borders.pairs",
+                            text_at(pairs, "needed"));
+    }
     if (key == std::string_view("customers")) {
       line +=
           fmt::format(", {} protected, {} with their config in effect, {} moving",

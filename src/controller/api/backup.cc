@@ -105,9 +105,11 @@ config::Backup describe_backup(const Stored& stored, const std::vector<SharedCus
     backup.ids.push_back(raw(id));
     backup.own_targets.push_back(record->own_target);
   }
-  for (const config::BorderId border : config::kBorderIds) {
+  const std::optional<config::Site>& site = stored.catalog.site;
+  for (size_t index = 0; site && site->borders && index < site->borders->count(); ++index) {
+    const std::string name = config::Borders::name_at(index);
     for (const auto& [id, record] : stored.customers) {
-      if (record.config.name == config::name_of(border)) backup.border_ids.push_back(raw(id));
+      if (record.config.name == name) backup.border_ids.push_back(raw(id));
     }
   }
   backup.io_nodes = io_nodes_for_backup(stored.era, stored.nodes);

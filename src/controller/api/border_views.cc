@@ -2,6 +2,7 @@
 
 #include "config/text.h"
 #include "controller/api/handlers.h"
+#include "controller/site/border_pairs.h"
 
 namespace perch::controller {
 
@@ -11,19 +12,43 @@ Json borders_view(const Cell& cell) {
     const Customer& border = cell.customers.at(id);
     Json& view = views.emplace_back(customer_view(cell, border, /*with_config=*/false)());
     view["address"] = to_string(border.config().identity.address.value_or(Ipv4Address{}));
+    view["pair"] = border.config().pair();
+    if (const proto::ReplicaReport* report = border.owner_report())
+      view["clients"] = report->session_states().clients();
   }
   return views;
 }
 
-Answer list_borders(const Call& call) { return ok({{"borders", borders_view(call.cell())}}); }
+static Json pairs_view(const Cell& cell) {
+  Json views = Json::array();
+  for (PairNumber pair = 1; !cell.border_ids.empty() && pair <= pair_count(cell.site.get()); ++pair) {
+    uint64_t customers = 0;
+    uint64_t weight = 0;
+    Json leaving = Json::array();
+    for (const auto& [name, id] : cell.ids) {
+      const Customer& customer = cell.customers.at(id);
+      if (former_pairs(customer, cell).contains(pair)) leaving.push_back(name);
+      if (customer.config().pair() != pair) continue;
+      ++customers;
+      weight += weight_at_borders(customer);
+    }
+    views.push_back({{"pair", pair}, {"customers", customers}, {"weight", weight}, {"leaving", leaving}});
+  }
+  return views;
+}
+
+Answer list_borders(const Call& call) {
+  return ok({{"borders", borders_view(call.cell())}, {"pairs", pairs_view(call.cell())}});
+}
 
 std::vector<std::string> border_peers_down(const Customer& border, const Cell& cell) {
   std::vector<std::string> peers;
   if (!cell.site || !cell.site->borders) return peers;
   const std::vector<Ipv4Address> down = backbone_sessions_down(border, cell);
-  for (const config::BorderPeer& peer : cell.site->borders->peers) {
-    if (!peer.shutdown && std::ranges::count(down, peer.address) != 0)
-      peers.push_back(to_string(peer.address));
+  for (const config::BorderPeer& peer : cell.site->borders->peers_of(border.config().pair())) {
+    if (peer.shutdown || std::ranges::count(down, peer.address) == 0) continue;
+    const auto index = cell.site->border_index_of(peer.address);
+    peers.push_back(index ? config::Borders::name_at(*index) : to_string(peer.address));
   }
   return peers;
 }

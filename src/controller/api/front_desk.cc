@@ -92,7 +92,8 @@ void note_change(LeaderState& leader) {
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_query(const Route& route, const Request& request) {
   const bool checks_its_own = route.handler == apply || route.handler == rollback ||
-                              route.handler == restore || route.handler == rename_tenant;
+                              route.handler == restore || route.handler == rename_tenant ||
+                              route.handler == spread_customers;
   if (route.needs != Needs::commit || checks_its_own) return std::nullopt;
   for (const auto& [key, value] : request.query) {
     if (key == "ticket") continue;

@@ -37,6 +37,7 @@ Answer list_revisions(const Call& call);
 Answer get_revision(const Call& call);
 Answer rollback(const Call& call);
 Answer rename_tenant(const Call& call);
+Answer spread_customers(const Call& call);
 Answer confirm(const Call& call);
 Answer get_backup(const Call& call);
 Answer restore(const Call& call);

@@ -9,6 +9,7 @@
 #include "controller/api/views.h"
 #include "controller/catalog/renaming.h"
 #include "controller/catalog/rollback.h"
+#include "controller/catalog/spreading.h"
 #include "security/identity.h"
 
 namespace perch::controller {
@@ -174,7 +175,7 @@ bool is_backup(const config::Document& document) {
   const auto may_be_held = [&](uint32_t id) { return was_given_out(id) || id == raw(Vacated::kUnknown); };
   std::set ids(backup.ids.begin(), backup.ids.end());
   ids.insert(backup.border_ids.begin(), backup.border_ids.end());
-  const size_t borders = document.site->borders ? config::kBorderIds.size() : 0;
+  const size_t borders = document.site->borders ? document.site->borders->count() : 0;
   return std::ranges::all_of(ids, was_given_out) && backup.border_ids.size() == borders &&
          has_valid_io_nodes(backup) && std::ranges::all_of(backup.holds, may_be_held, &config::Hold::id) &&
          *document.based_on > 0 && backup.own_targets.size() == customers && backup.ids.size() == customers &&
@@ -349,6 +350,23 @@ Answer rename_tenant(const Call& call) {
   if (awaits_restore(call.cell())) return config_is_lost();
   auto edit = renaming_of(call.cell(), call.names[0], to);
   return edit ? submit(call, std::move(*edit), "rename-tenant") : not_found(edit.error().message);
+}
+
+Answer spread_customers(const Call& call) {
+  if (auto refusal = check_arguments(call)) return refusal;
+  const auto body = object_in(call.request, {"pairs"});
+  if (!body) return body.error();
+  if (const RevisionRecord* done = call.leader.catalog.history().made_by(signature_of(call, "spread")))
+    return ok(outcome_view(*done));
+  if (awaits_restore(call.cell())) return config_is_lost();
+  if (call.cell().border_ids.empty()) return conflict("the site has no borders");
+  const PairNumber most = pair_count(call.cell().site.get());
+  const Json pairs = body->value("pairs", Json(most));
+  if (!pairs.is_number_unsigned() || pairs < 1 || pairs > most)
+    return invalid(
+        {"pairs", fmt::format("must be a whole number from 1 to site.borders.pairs, which is {}", most)});
+  auto edit = next_step_of_spreading(call.cell(), pairs.get<PairNumber>());
+  return edit ? submit(call, std::move(*edit), "spread") : conflict(edit.error().message);
 }
 
 Answer confirm(const Call& call) {

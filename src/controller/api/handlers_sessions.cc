@@ -54,7 +54,8 @@ bool has_backbone_peer(const Cell& cell, const Customer& customer, const IpAddre
   const auto is_client = [&](const auto& entry) {
     return entry.second.config().identity.address == address.v4();
   };
-  return std::ranges::count(cell.site->borders->peers, address.v4(), &config::BorderPeer::address) != 0 ||
+  return std::ranges::count(cell.site->borders->peers_of(customer.config().pair()), address.v4(),
+                            &config::BorderPeer::address) != 0 ||
          std::ranges::any_of(cell.customers, is_client);
 }
 

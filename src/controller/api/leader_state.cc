@@ -31,7 +31,18 @@ LeaderState::LeaderState(const Options& options, uint64_t generation, runtime::N
       receipts(ledger, generation, stored),
       patch(cell, stored, std::bind_front(&LeaderState::process_of, this)),
       committed_totals(stored.totals),
-      callers_(callers) {}
+      callers_(callers) {
+  cell.check_controllers_read = [this](Format format) -> Result<> {
+    for (const Peer& controller : this->options.controllers) {
+      const std::optional<ControllerState> state = heard_from(controller);
+      if (!state) return fail("{} is silent, so its release is not known", controller.name);
+      if (state->newest_format < format)
+        return fail("{} does not read format {} (its build is {})", controller.name, raw(format),
+                    state->build);
+    }
+    return Ok{};
+  };
+}
 
 std::optional<ControllerState> LeaderState::heard_from(const Peer& controller) const {
   if (controller.name == options.name)
@@ -45,7 +56,8 @@ std::optional<ControllerState> LeaderState::heard_from(const Peer& controller) c
                              hello.voting(),
                              {hello.process().address()},
                              build_in(hello),
-                             hello.rack()};
+                             hello.rack(),
+                             format_or(hello.newest_format(), kTenantFormat)};
     }
   }
   return std::nullopt;

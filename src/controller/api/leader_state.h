@@ -33,6 +33,7 @@ struct ControllerState {
   Ipv4Address address;
   std::string build;
   std::string rack;
+  Format newest_format = kFormats.newest;
 };
 
 class LeaderState {

@@ -24,6 +24,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/history", list_revisions, Needs::barrier},
     Route{"GET", "/v1/history/*", get_revision, Needs::barrier},
     Route{"POST", "/v1/rollback", rollback, Needs::commit},
+    Route{"POST", "/v1/borders/spread", spread_customers, Needs::commit, Access::admin},
     Route{"POST", "/v1/tenants/*/rename", rename_tenant, Needs::commit, Access::provisioning},
     Route{"POST", "/v1/confirm", confirm, Needs::commit, Access::provisioning},
     Route{"GET", "/v1/backup", get_backup, Needs::barrier, Access::admin},

@@ -175,9 +175,9 @@ std::vector<SessionFault> find_session_faults(const Cell& cell, const WellCustom
   }
   std::vector<SessionFault> faults;
   for (auto& [reflector, customers] : lacking) {
-    const auto border = cell.site->border_at(reflector);
+    const auto border = cell.site->border_index_of(reflector);
     const std::string peer =
-        border ? std::string(config::name_of(*border)) : fmt::format("reflector {}", reflector);
+        border ? config::Borders::name_at(*border) : fmt::format("reflector {}", reflector);
     std::string message = fmt::format("{} {} no session to {}", customers.size(),
                                       customers.size() == 1 ? "customer has" : "customers have", peer);
     faults.push_back({"reflector_down", std::move(message), {}, std::move(customers)});

@@ -13,6 +13,7 @@
 #include "controller/api/untested.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
+#include "controller/site/border_pairs.h"
 #include "controller/site/site_format.h"
 #include "controller/site/well_customers.h"
 
@@ -213,6 +214,7 @@ void add_borders(const Cell& cell, Json& status) {
   for (const SessionFault& fault : find_border_faults(cell))
     status["problems"].push_back(customers_problem(fault.kind, fault.message, {}, {}));
   status["borders"] = served.view();
+  status["border_pairs"] = {{"configured", pair_count(cell.site.get())}, {"needed", pairs_needed(cell)}};
 }
 
 // Too few nodes of a role are in service, whether or not those are up.

@@ -88,7 +88,7 @@ Scope scope_of(const Request& request) {
   const std::string& name = parts[3];
   const std::string& verb = parts[4];
   if (kind == "apply") return of_apply(request);
-  if (kind == "rollback" || kind == "restore" || kind == "tenants") {
+  if (kind == "rollback" || kind == "restore" || kind == "tenants" || kind == "borders") {
     return {.named = {kAllConfig},
             .if_changed = {kSomeConfig},
             .crossed_by = {kSomeConfig, kConfirmation},

@@ -96,6 +96,8 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
   const bool keeps_extranets = before && !is_backup && !config.vpn.extranet_targets;
   const auto& extranets = (keeps_extranets ? before->config() : config).vpn.extranet_targets;
   if (extranets) config::set_extranet_targets(config, *extranets);
+  if (before && !is_backup && !config.border_pair) config.border_pair = before->config().border_pair;
+  if (config.border_pair == 1) config.border_pair.reset();
   if (auto problem = config::restore_secrets(config, before ? &before->config() : nullptr)) return problem;
   return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
 }
@@ -167,6 +169,7 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
     return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
   if (auto rejection = check_free(edit, *plan)) return *rejection;
+  if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(*plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
   applied.record.lost_tokens = revoke_tokens(edit, *plan);
@@ -221,6 +224,8 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
+  choose_pairs(edit, plan);
+  if (auto problem = check_pairs_exist(plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = check_shared(plan)) return *problem;
   if (auto problem = check_services(edit, plan)) return *problem;

@@ -96,6 +96,7 @@ class Catalog {
 
     [[nodiscard]] bool empty() const { return !changes_site && changes.empty() && deletions.empty(); }
     [[nodiscard]] std::vector<CustomerEdit> customer_edits() const;
+    [[nodiscard]] std::set<const Customer*> edited() const;  // changed or deleted
     [[nodiscard]] config::Problem locate(const TargetConflict& conflict) const;
   };
 
@@ -114,6 +115,10 @@ class Catalog {
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
+  // catalog_pairs.cc
+  void choose_pairs(const Edit& edit, Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_pairs_exist(const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_change_of_pairs(const Plan& plan) const;
   // catalog_holds.cc
   struct Giver {
     const Customer* customer = nullptr;

@@ -14,13 +14,37 @@ namespace {
 
 bool overlap(const Prefix& one, const Prefix& other) { return one.contains(other) || other.contains(one); }
 
-void complete_borders(config::Borders& borders, const config::Core& core, const config::Site* stored) {
+// Further pairs get the highest addresses of the pool that are not `taken`.
+bool complete_borders(config::Borders& borders, const config::Core& core, const config::Site* stored,
+                      std::set<Ipv4Address> taken) {
   if (borders.client_password.empty()) borders.client_password = security::new_token();
-  if (!borders.addresses.empty()) return;
+  if (borders.pairs == 1) borders.pairs.reset();
+  std::vector<Ipv4Address>& addresses = borders.addresses;
   const auto is_on_core = [&](Ipv4Address each) { return core.subnet.contains(IpAddress::from(each)); };
-  const bool are_stored =
-      stored && stored->borders && std::ranges::all_of(stored->borders->addresses, is_on_core);
-  borders.addresses = are_stored ? stored->borders->addresses : config::default_border_addresses(core);
+  if (stored && stored->borders && std::ranges::all_of(stored->borders->addresses, is_on_core)) {
+    const std::vector<Ipv4Address>& kept = stored->borders->addresses;
+    while (addresses.size() < std::min(kept.size(), borders.count()))
+      addresses.push_back(kept[addresses.size()]);
+  }
+  if (addresses.empty()) addresses = config::default_border_addresses(core);
+  taken.insert(addresses.begin(), addresses.end());
+  for (Ipv4Address next = config::default_border_addresses(core).front(); addresses.size() < borders.count();
+       next.value -= 2) {
+    if (next.value <= core.sandbox_addresses.network().address.v4().value) return false;
+    if (const Ipv4Address second{next.value + 1}; !taken.contains(next) && !taken.contains(second))
+      addresses.insert(addresses.end(), {next, second});
+  }
+  return true;
+}
+
+std::set<Ipv4Address> addresses_of_customers(const Cell& cell, const config::Document& document) {
+  std::set<Ipv4Address> addresses;
+  const auto add = [&](const config::Customer& each) {
+    addresses.insert(each.identity.address.value_or(Ipv4Address{}));
+  };
+  for (const auto& [name, id] : cell.ids) add(cell.customers.at(id).config());
+  std::ranges::for_each(document.customers, add);
+  return addresses;
 }
 
 // The customers of a site, as far as Internet access concerns them.
@@ -109,7 +133,10 @@ Result<config::Site, config::Problem> Catalog::complete_site(const Edit& edit) c
     site.borders.emplace();
   if (auto problem = config::restore_secrets(site, cell_.site.get(), edit.document->backup.has_value()))
     return problem->under("site");
-  if (site.borders) complete_borders(*site.borders, site.core, cell_.site.get());
+  if (site.borders && !complete_borders(*site.borders, site.core, cell_.site.get(),
+                                        addresses_of_customers(cell_, *edit.document)))
+    return config::Problem{"site.core.sandbox_addresses",
+                           "has no room for more borders; set borders.addresses"};
   if (auto problem = config::validate(site)) return problem->under("site");
   return site;
 }
@@ -118,25 +145,29 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
   if (!plan.changes_site) return std::nullopt;
   CustomerId last_id = last_id_before(*edit.document);
   for (const Change& change : plan.changes) last_id = std::max(last_id, change.id);
-  for (const config::BorderId border : config::kBorderIds) {
-    Customer* before = cell_.find(std::string(config::name_of(border)));
-    const bool is_wanted = plan.site && plan.site->borders;
+  const size_t wanted = plan.site && plan.site->borders ? plan.site->borders->count() : 0;
+  for (size_t index = 0; index < std::max(wanted, cell_.border_ids.size()); ++index) {
+    Customer* before = cell_.find(config::Borders::name_at(index));
+    const bool is_wanted = index < wanted;
     // A sandbox's identity and core circuit never change, so for others a border is made anew.
-    if (before && (!is_wanted || plan.site->border_at(before->config().identity.address.value()) != border ||
-                   plan.site->number != cell_.site->number || plan.site->core.vni != cell_.site->core.vni))
+    if (before &&
+        (!is_wanted || plan.site->border_index_of(before->config().identity.address.value()) != index ||
+         plan.site->number != cell_.site->number || plan.site->core.vni != cell_.site->core.vni))
       plan.deletions.push_back(std::exchange(before, nullptr));
     if (!is_wanted) continue;
 
+    const config::BorderId border = config::kBorderIds[index % config::kBorderIds.size()];
+    const auto pair = static_cast<config::PairNumber>(index / config::kBorderIds.size() + 1);
     const auto record = std::make_shared<CustomerRecord>(
         CustomerRecord{.revision = Revision{raw(revision_) + 1},
-                       .config = config::border_sandbox(*plan.site->borders, border)});
+                       .config = config::border_sandbox(*plan.site->borders, border, pair)});
     Change change{.index = Change::kBorder, .before = before, .record = record};
     if (before) {
       change.id = before->id;
       record->config.identity = before->config().identity;
       if (record->config == before->config()) continue;
     } else if (plan.keeps_ids && !edit.document->backup->border_ids.empty()) {
-      change.id = CustomerId{edit.document->backup->border_ids.at(raw(border))};
+      change.id = CustomerId{edit.document->backup->border_ids.at(index)};
     } else if (last_id < kMaxCustomerId) {
       change.id = last_id = CustomerId{raw(last_id) + 1};
     } else {
@@ -149,12 +180,9 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
 
 std::optional<config::Problem> Catalog::check_internet(const Plan& plan) const {
   InternetUsers users(*plan.site);
-  std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
+  const std::set<const Customer*> edited = plan.edited();
   bool concerns_others = plan.changes_site;
-  for (const Change& change : plan.changes) {
-    edited.insert(change.before);
-    concerns_others |= !change.record->config.public_prefixes.empty();
-  }
+  for (const Change& change : plan.changes) concerns_others |= !change.record->config.public_prefixes.empty();
   for (auto entry = cell_.ids.begin(); concerns_others && entry != cell_.ids.end(); ++entry) {
     const Customer& customer = cell_.customers.at(entry->second);
     if (const auto problem = edited.contains(&customer) ? std::nullopt : users.add(customer.config()))

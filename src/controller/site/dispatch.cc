@@ -3,6 +3,7 @@
 #include "bgp/peer_config.h"
 #include "config/internet.h"
 #include "config/shared.h"
+#include "controller/site/border_pairs.h"
 #include "controller/site/leases.h"
 #include "controller/site/outages.h"
 
@@ -168,10 +169,12 @@ class Dispatcher {
     const config::Site& site = *customer_.committed.site;
     const auto address = customer_.committed.stored->config.identity.address;
     const bgp::PeerKey border{site.core.vni, IpAddress::from(address.value_or(Ipv4Address{}))};
+    const PairNumber pair = customer_.committed.stored->config.pair();
     // A deleted customer is among these until that is committed.
     for (const auto& [id, client] : cell_.customers) {
       if (!client.committed.stored || client.keeps_crashing() || client.is_border()) continue;
       const config::Customer& config = client.committed.stored->config;
+      if (config.pair() != pair && !former_pairs(client, cell_).contains(pair)) continue;
       proto::Assign::Client& listed = *assign.add_clients();
       listed.set_address(config.identity.address.value_or(Ipv4Address{}).value);
       // A router that stays away keeps a client recovering long after the border has had its table.

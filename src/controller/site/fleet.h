@@ -35,7 +35,7 @@ struct Usage {
 };
 
 struct SiteFormat {
-  Format format = kFormats.newest;
+  Format format = kFormats.oldest;
   Formats possible = kFormats;  // for the config, and for the nodes that have customers
 };
 

@@ -32,9 +32,18 @@ SiteFormat choose_format(const Cell& cell) {
   };
   site.format = site.possible.oldest;
   for (Format format = site.format; site.possible.has(format); format = after(format)) {
-    if (speakers(format) >= speakers(site.format)) site.format = format;
+    if (speakers(format) > speakers(site.format)) site.format = format;
   }
   return site;
+}
+
+Result<> check_spoken_by_all(const Cell& cell, Format format) {
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (!cell.fleet.gone(node.process()) && !node.speaks(format))
+      return fail("{} does not speak format {} (its build is {})", name, raw(format),
+                  node.build.empty() ? "unnamed" : node.build);
+  }
+  return cell.check_controllers_read(format);
 }
 
 std::string format_mismatch(const Node& node, const Fleet& fleet) {

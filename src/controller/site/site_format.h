@@ -9,8 +9,11 @@
 namespace perch::controller {
 
 // Of the formats that the config and every node with a customer allow, the one that the most nodes speak; of
-// those, the newest.
+// those, the oldest, so that the way back stays open until the config needs a later one.
 SiteFormat choose_format(const Cell& cell);
+
+// Fails, naming one, if any node or controller could not work with config that needs this format.
+Result<> check_spoken_by_all(const Cell& cell, Format format);
 
 // Says why a node that does not speak the site's format can be given no customer.
 std::string format_mismatch(const Node& node, const Fleet& fleet);

@@ -22,7 +22,7 @@ const std::vector<Keys>& listed_keys() {
       {"Customer",
        none,
        {"description", "identity", "advertise_connected", "max_paths", "acls", "limits", "expected_routes",
-        "preferred_host"}},
+        "preferred_host", "border_pair"}},
 
       {"Vpn", modelled, {"import_targets", "import_policy", "shared_targets", "extranet_targets"}},
       {"Vpn",
@@ -62,7 +62,7 @@ const std::vector<Keys>& listed_keys() {
        none,
        {"vni", "switches", "framing", "subnet", "sandbox_addresses", "gateways", "mtu", "remote_subnets"}},
       {"Borders", modelled, {"internet_targets"}},
-      {"Borders", none, {"addresses", "peers", "memory_mb", "client_password"}},
+      {"Borders", none, {"pairs", "addresses", "peers", "memory_mb", "client_password"}},
   };
   return kListed;
 }

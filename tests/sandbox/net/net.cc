@@ -12,10 +12,9 @@ T value_of(Result<T> result) {
 }
 
 void check_valid(const config::Router& config) {
-  for (const auto& problem :
-       {config::validate(config.site), config.border() ? std::nullopt : config::validate(config.customer)}) {
-    if (problem) throw std::runtime_error(to_string(*problem));
-  }
+  auto problem = config.border() ? config::validate(config) : config::validate(config.site);
+  if (!problem && !config.border()) problem = config::validate(config.customer);
+  if (problem) throw std::runtime_error(to_string(*problem));
 }
 
 }  // namespace

@@ -1,0 +1,39 @@
+# Several pairs of borders
+
+Topic: routes. A site can divide its customers among several pairs of borders, which join as sites do. A customer changes its pair by having sessions to both until the next has every route.
+
+**Problem.** A border is one thread. At the brief's size it took 106 to 131 s to pass on the site's routes, where direct peering takes 24, and a recovery has 120.
+
+## Dividing
+
+| option | |
+| --- | --- |
+| Threads in a border | TCP, MD5 and the journal stay serial, at about 0.7 µs a route, and a copy stays as large. |
+| Shards by RD | Every sandbox would need a session to every shard. |
+| **Pairs by tenant** | Chosen. To a border another pair is another site, so its code needed no change. Most routes never leave their tenant. |
+
+The pair is a key of the customer's config, which the controller fills in as it does an identity. So backups, diffs and rollbacks needed no code, and a move is a revision like any other.
+A table of tenants in the site's config would have reconfigured every sandbox at each move.
+
+Only a site with a second pair needs format 6. The leader used to take the newest format that all nodes speak, which would have closed the way back to 0.2.1 for every upgraded site. It now takes the oldest.
+
+## Moving
+
+| option | |
+| --- | --- |
+| One border at a time: A, and then B | A sandbox would always have two borders. But a reflector that peers only with A would lose live routes. |
+| The leader orders two revisions, to join and to leave | It cannot see whether a peer has the routes, and would make revisions behind the operator's back. |
+| Close the former sessions gracefully, and let timers decide | Stale routes would outvote withdrawals for 70 s, and nothing says that the next pair is ready. |
+| **The sandbox keeps both, and leaves on evidence** | Chosen. One revision, no stored state, and no leader is needed to finish. |
+
+RT constraint has no end marker for a target that is added later. So the sandbox itself compares what the two pairs have sent. A walk that began anew at each missing route would never end in a table that churns, so it waits there.
+
+**What the model found.** With only the obvious rules, a route that got worse during the move was withdrawn by both pairs, as each preferred the other's late copy (`spec/pairs.pml`, weakening 4). Hence rule 18.
+
+**A wrong guess.** Counting the routes of both pairs as the fewer of the two reset the sessions of a customer at its limit, since a budget is fixed for a slice while the next pair's routes arrive.
+
+**Cost.** Both pairs hold a moving customer's routes twice, so `perch spread` goes in steps of 2,048 routes for each MB of `memory_mb`. A route that is newer than the checks is not covered; see the end of `src/border/rules.md`.
+
+## Measured
+
+The question for a whole machine: do four pairs converge in 1.25 times direct peering's time, and drain in 3 s, when their 16 seats share hosts with customers?
