@@ -236,9 +236,10 @@ class UpdateDecoder {
     });
   }
 
-  std::optional<AfiSafi> read_negotiated_kind(Reader& in) const {
+  std::optional<AfiSafi> read_negotiated_kind(Reader& in) {
     const uint16_t afi = in.u16();
     const auto kind = afi_safi(afi, in.u8());
+    update_.has_memberships |= kind == AfiSafi::rt_constraint;
     return kind && dialect_.families.has(*kind) ? kind : std::nullopt;
   }
 
@@ -319,6 +320,7 @@ void clear(Update& update) {
   update.cluster_list_length = 0;
   update.tunnels = NamedTunnels::none;
   update.end_of_rib.reset();
+  update.has_memberships = false;
   update.damage = Damage::none;
 }
 

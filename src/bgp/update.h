@@ -35,6 +35,7 @@ struct Update {
   uint16_t cluster_list_length = 0;
   NamedTunnels tunnels = NamedTunnels::none;
   std::optional<AfiSafi> end_of_rib;
+  bool has_memberships = false;  // see membership.h
   Damage damage = Damage::none;
   AttributeType damaged{};
 

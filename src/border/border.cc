@@ -88,6 +88,7 @@ void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes) {
   }
   PeerContext context = context_at(now);
   Peer* peer = find(envelope.remote);
+  std::ignore = rib_.has_peer(envelope.remote.v4());  // to prefetch
   if (peer == nullptr) {
     if (!may_be_client(envelope.remote)) return;
     // The reset must be signed, or the client of a border that has restarted would wait for its hold timer.
@@ -392,6 +393,7 @@ void Border::pass_on_news(Time now) {
       news.peers.insert(address);
     }
   }
+  for (const Ipv4Address address : news.peers) std::ignore = std::as_const(peers_).find(address);  // to prefetch
   for (const Ipv4Address address : news.peers) update_status(address);
   pass_on_deaths(now, news.dead);
 }

@@ -209,6 +209,7 @@ class Border {
 
   // border_work.cc
   void take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
+  void look_ahead(Ipv4Address reader, Cost allowance, Addresses& foreseen) const;
   void read_backlogged_client(PeerContext& context);
   void read(PeerContext& context, Peer& peer, Cost allowance);
   void write(PeerContext& context, Peer& peer, Cost allowance);

@@ -18,7 +18,9 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   rib_.sweep(bgp::kPhaseCost);
   std::set<Ipv4Address> gone;
   bool is_asked_for_ages = false;
+  Addresses foreseen;
   take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) {
+    if (foreseen.erase(peer.address()) == 0) look_ahead(peer.address(), allowance, foreseen);
     read(context, peer, allowance);
     is_asked_for_ages |= peer.take_question_about_ages();
     if (peer.is_gone()) gone.insert(peer.address());
@@ -50,6 +52,17 @@ void Border::take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<
   serve(ready, turns.any);
 }
 
+// At what this reader has for its turn and, if that is little, at what those after it have. It lists those.
+void Border::look_ahead(Ipv4Address reader, Cost allowance, Addresses& foreseen) const {
+  Forecast forecast(allowance);
+  for (auto next = readers_.lower_bound(reader); next != readers_.end(); ++next) {
+    const bgp::Channel* channel = peers_.at(*next).peer.session().established();
+    if (channel != nullptr && !forecast.add(channel->tcp().readable())) break;
+    if (*next != reader) foreseen.insert(*next);
+  }
+  rib_.prefetch(forecast);
+}
+
 // On a border that is short of CPU, one round of all the clients can outlast a hold time. A client whose
 // window has closed could not even send a KEEPALIVE meanwhile, so one such client is read out of turn in each
 // slice.
@@ -57,6 +70,8 @@ void Border::read_backlogged_client(PeerContext& context) {
   if (backlogged_.empty()) return;
   const auto drawn = static_cast<ptrdiff_t>(random_.below(backlogged_.size()));
   const Ipv4Address address = *std::next(backlogged_.begin(), drawn);
+  Addresses unused;
+  look_ahead(address, kTurnCost, unused);
   read(context, peers_.at(address).peer, kTurnCost);
   update_status(address);
 }

@@ -136,23 +136,11 @@ bool is_less(Bytes a, Bytes b) {
                                                         : Bytes();
 }
 
-size_t run_after(Bytes page, size_t offset) { return offset + kRunHeaderBytes + run_at(page, offset).size(); }
+inline size_t run_after(Bytes page, size_t offset) { return offset + kRunHeaderBytes + run_at(page, offset).size(); }
 
 Bytes first_key(Bytes run) {
   Reader in(run);
   return read_entry(in).suffix;
-}
-
-// Its first eight bytes, padded with zeros.
-uint64_t head_of(Bytes key) {
-  if (key.size() >= 4) {
-    const size_t second = std::min<size_t>(key.size(), 8) - 4;
-    return uint64_t{load_be<uint32_t>(key.data())} << 32 | uint64_t{load_be<uint32_t>(&key[second])}
-                                                               << (32 - 8 * second);
-  }
-  uint64_t head = 0;
-  for (size_t i = 0; i < key.size(); ++i) head |= uint64_t{key[i]} << (56 - 8 * i);
-  return head;
 }
 
 // Makes `head` that of the entry at `at`, which follows the key that had it. Returns the entry's size.
@@ -170,7 +158,7 @@ uint64_t head_of(Bytes key) {
   const bool is_followed = entry.suffix.size() + entry.value.size() + in.remaining() >= 8 && in.ok();
   const uint64_t suffix = is_followed
                               ? load_be<uint64_t>(entry.suffix.data()) & first_bytes(entry.suffix.size())
-                              : head_of(entry.suffix);
+                              : PackedMap::head_of(entry.suffix);
   head = (head & kept) | (suffix >> 8 * entry.shared % 64 & ~kept);
   key_bytes = entry.shared + entry.suffix.size();
   return page.size() - at - in.remaining();
@@ -193,6 +181,7 @@ struct PackedMap::Place {
 // The last page that begins at or below the key, or else the first.
 size_t PackedMap::find_page(Bytes key) const {
   const uint64_t head = head_of(key);
+  if (heads_.back() < head) return heads_.size() - 1;
   size_t last = 0;
   for (size_t count = heads_.size(); count > 1; count -= count / 2)
     last += heads_[last + count / 2] <= head ? count / 2 : 0;
@@ -257,7 +246,7 @@ size_t PackedMap::find_page(Bytes key) const {
 // Or each hop from run to run would wait for memory.
 size_t PackedMap::fetch_page(Bytes key) const {
   const size_t index = find_page(key);
-  prefetch_between(page(index).data(), page(index).data() + page(index).size());
+  prefetch_bytes(page(index));
   return index;
 }
 
@@ -317,22 +306,50 @@ void PackedMap::update(Bytes key, absl::FunctionRef<Value(Value)> edit) {
   update_in(empty() ? 0 : fetch_page(key), key, edit);
 }
 
-// Each of the first loops follows one more pointer for all the keys.
 void PackedMap::update(std::span<const Bytes> keys, absl::FunctionRef<Value(Bytes, Value)> edit) {
-  absl::InlinedVector<size_t, 64> found(empty() ? 0 : keys.size());
-  for (size_t i = 0; i < found.size(); ++i) prefetch_object((*pages_)[found[i] = find_page(keys[i])]);
-  for (const size_t index : found) prefetch_line((*pages_)[index].content.buffer.get());
-  for (const size_t index : found)
-    prefetch_between(page(index).data(), page(index).data() + page(index).size());
-  for (size_t i = 0; i < keys.size(); ++i) {
+  // A page is fetched while those of the keys before it are edited.
+  constexpr size_t kAhead = 4;
+  absl::InlinedVector<size_t, 64> found(keys.size());
+  for (size_t i = 0; i < keys.size() && !empty(); ++i) found[i] = find_page(keys[i]);
+  for (size_t i = 0, fetched = 0; i < keys.size(); ++i) {
+    for (; fetched < std::min(i + kAhead, keys.size()); ++fetched) {
+      if (found[fetched] < heads_.size()) prefetch_bytes(page(found[fetched]));
+    }
     // An earlier key may have split or joined pages.
     const uint64_t head = head_of(keys[i]);
-    size_t index = i < found.size() ? found[i] : heads_.size();
-    const bool holds = index < heads_.size() && heads_[index] < head &&
+    size_t index = found[i];
+    const bool holds = index < heads_.size() && (index == 0 || heads_[index] < head) &&
                        (index + 1 == heads_.size() || head < heads_[index + 1]);
     if (!holds) index = empty() ? 0 : find_page(keys[i]);
     update_in(index, keys[i], [&](Value before) { return edit(keys[i], before); });
   }
+}
+
+// Each loop takes one more step for all the keys.
+void PackedMap::Prefetch::run() {
+  size_t most = 0;
+  for (const Search& each : searches_) most = std::max(most, each.count);
+  for (; most > 1; most -= most / 2) {
+    for (Search& each : searches_) {
+      const size_t half = each.count / 2;
+      each.first += half & -static_cast<size_t>(each.first[half] <= each.head);
+      each.count -= half;
+    }
+  }
+  const auto page_of = [](const Search& each) -> const Page& {
+    return (*each.map->pages_)[static_cast<size_t>(each.first - each.map->heads_.data())];
+  };
+  for (const Search& each : searches_) prefetch_line(&page_of(each));
+  for (const Search& each : searches_) {
+    // With the count of its owners, which lies before it.
+    const Buffer* buffer = page_of(each).content.buffer.get();
+    prefetch_line(reinterpret_cast<const char*>(buffer) - sizeof(size_t));
+    prefetch_object(*buffer);
+  }
+  for (const Search& each : searches_) {
+    if (each.whole) prefetch_bytes(*page_of(each).content.buffer);
+  }
+  searches_.clear();
 }
 
 // Before the first entry in its second half, or else before its last.

@@ -14,6 +14,8 @@
 
 namespace perch::border {
 
+inline void prefetch_bytes(Bytes bytes) { prefetch_between(bytes.data(), bytes.data() + bytes.size()); }
+
 class PackedMap {
  public:
   static constexpr size_t kMaxKeyBytes = 24;
@@ -22,12 +24,45 @@ class PackedMap {
   using Value = std::optional<Bytes>;
   using Visitor = absl::FunctionRef<bool(Bytes key, Bytes value)>;
 
+  // A key's first eight bytes, padded with zeros.
+  static uint64_t head_of(Bytes key) {
+    if (key.size() >= 4) {
+      const size_t second = std::min<size_t>(key.size(), 8) - 4;
+      return uint64_t{load_be<uint32_t>(key.data())} << 32 |
+             uint64_t{load_be<uint32_t>(&key[second])} << (32 - 8 * second);
+    }
+    uint64_t head = 0;
+    for (size_t i = 0; i < key.size(); ++i) head |= uint64_t{key[i]} << (56 - 8 * i);
+    return head;
+  }
+
+  // The pages of many keys, of any maps, which wait for memory together instead of one after another.
+  class Prefetch {
+   public:
+    // Without `whole`, only the way to the page. Many whole ones would push each other out of the cache.
+    void add(const PackedMap& map, uint64_t head, bool whole = true) {
+      if (!map.empty()) searches_.push_back({&map, head, map.heads_.data(), map.heads_.size(), whole});
+    }
+    void run();
+
+   private:
+    struct Search {
+      const PackedMap* map;
+      uint64_t head;
+      const uint64_t* first;
+      size_t count;
+      bool whole;
+    };
+
+    absl::InlinedVector<Search, 256> searches_;
+  };
+
   // Valid until the next change.
   [[nodiscard]] Value find(Bytes key) const;
 
   // `edit` is given the key's value, if any, and returns the new one, which must not lie in this map.
   void update(Bytes key, absl::FunctionRef<Value(Value)> edit);
-  // The same for several keys in turn, which wait for memory together.
+  // The same for several keys in turn, whose pages are fetched together.
   void update(std::span<const Bytes> keys, absl::FunctionRef<Value(Bytes key, Value)> edit);
   void put(Bytes key, Bytes value) {
     update(key, [&](Value /*old*/) { return value; });
@@ -37,7 +72,7 @@ class PackedMap {
   // whether it reached the end.
   bool visit(Bytes from, Visitor visitor) const;
 
-  [[nodiscard]] bool empty() const { return pages_->empty(); }
+  [[nodiscard]] bool empty() const { return heads_.empty(); }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
 
   template <class Archive>

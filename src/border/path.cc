@@ -28,14 +28,13 @@ bool names_any(Bytes cluster_list, std::span<const Ipv4Address> clusters) {
 // Attributes by type, to be edited and encoded again.
 class AttributeList {
  public:
-  void add(const bgp::Attribute& attribute) { list_.insert(place_of(attribute.type), {attribute}); }
+  void add(const bgp::Attribute& attribute) { insert(attribute); }
 
   // Puts a word before the value, and makes the attribute if need be.
   template <class Word>
   void prepend(Type type, Word word) {
-    Item* found = place_of(type);
-    if (found == list_.end() || found->type() != type)
-      found = list_.insert(found, Item{.attribute = {.flags = bgp::category_of(type), .type = type}});
+    Item* found = std::ranges::find(list_, type, &Item::type);
+    if (found == list_.end()) found = insert({.flags = bgp::category_of(type), .type = type});
     store_be(found->word.data(), word);
     found->word_bytes = sizeof(Word);
   }
@@ -64,9 +63,9 @@ class AttributeList {
   };
 
   // Most come in order.
-  Item* place_of(Type type) {
-    Item* place = list_.end();
-    while (place != list_.begin() && place[-1].type() >= type) --place;
+  Item* insert(const bgp::Attribute& attribute) {
+    Item* place = &list_.emplace_back(Item{attribute});
+    for (; place != list_.begin() && place[-1].type() > attribute.type; --place) std::swap(place[-1], *place);
     return place;
   }
 
@@ -112,7 +111,7 @@ AsPathFacts read_as_path(const Path& path) {
 
 }  // namespace
 
-std::optional<Buffer> reflect(Bytes received, const Reflection& reflection) {
+[[gnu::flatten]] std::optional<Buffer> reflect(Bytes received, const Reflection& reflection) {
   AttributeList list;
   std::bitset<256> seen;
   bool refused = false;

@@ -82,7 +82,7 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
   if (channel.prefixes_read() == 0) {
     ++counters_.updates_received;
     helper_.last_update = context.now;
-    if (channel.families().has(AfiSafi::rt_constraint)) {
+    if (channel.families().has(AfiSafi::rt_constraint) && update.has_memberships) {
       const auto changes = bgp::read_memberships(attributes_of(body));
       if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
       rib.charge(kMembershipCost * (changes->withdrawn.size() + changes->announced.size()));

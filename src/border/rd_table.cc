@@ -295,6 +295,20 @@ void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes,
   edit.commit();
 }
 
+void RdTable::prefetch_index(std::span<const uint64_t> prefixes, PackedMap::Prefetch& pages) const {
+  for (const uint64_t prefix : prefixes) pages.add(index_, prefix, prefix == prefixes.front());
+}
+
+void RdTable::prefetch_record(uint64_t prefix, PackedMap::Prefetch& pages) const {
+  std::array<uint8_t, sizeof(prefix)> packed;
+  store_be(packed.data(), prefix);
+  Reader key(packed);
+  if (const auto numbers = index_.find(take_packed(key)))
+    pages.add(log_, PackedMap::head_of(LogKey(Reader(*numbers).varint()).bytes()));
+  pages.add(log_, UINT64_MAX);
+  if (!sources_.empty()) prefetch_bytes(sources_.front().first.attributes);
+}
+
 void RdTable::edit_kinds(absl::FunctionRef<void(Source::Kind&)> edit) {
   for (Source& source : sources_) {
     if (source.routes == 0) continue;

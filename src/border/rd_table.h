@@ -106,6 +106,10 @@ class RdTable {
   // this table. Lists the changes of the prefixes that had a best route. Their sources keep their kinds until
   // the next call.
   void change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes);
+  // What change() will read, in three steps. Each is worth taking for many tables before the next.
+  void prefetch_sources() const { prefetch_between(sources_.data(), sources_.data() + !sources_.empty()); }
+  void prefetch_index(std::span<const uint64_t> prefixes, PackedMap::Prefetch& pages) const;
+  void prefetch_record(uint64_t prefix, PackedMap::Prefetch& pages) const;
   // For each source that has routes. Its peer and targets must stay.
   void edit_kinds(absl::FunctionRef<void(Source::Kind&)> edit);
 

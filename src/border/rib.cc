@@ -15,6 +15,7 @@ constexpr Cost kPathCost = 700;
 constexpr Cost kPathByteCost = 2;
 constexpr Cost kSourceCost = 10;
 constexpr Cost kVisitCost = 40;
+constexpr size_t kFewTargets = 16;
 constexpr size_t kRecordsInASweepStep = 128;
 constexpr size_t kTargetsInASweepStep = 256;
 
@@ -242,6 +243,38 @@ void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefi
     change(key, *table, {.peer = peer}, nullptr, prefixes);
 }
 
+// Each loop follows one more pointer for all the tables. The other prefixes of a run are often in the record of
+// its first, which is looked for only in a table that the run before was not in.
+void Rib::prefetch(const Forecast& forecast) const {
+  struct Found {
+    const Table* table;
+    const Forecast::Run* run;
+    bool is_first;
+  };
+  absl::InlinedVector<Found, 64> found;
+  for (const Forecast::Run& run : forecast.runs()) {
+    if (const Table* table = tables_.find(run.table))
+      found.push_back({table, &run, found.empty() || found.back().table != table});
+  }
+  PackedMap::Prefetch pages;
+  for (const auto& [table, run, is_first] : found) {
+    table->routes.prefetch_index(forecast.prefixes_of(*run), pages);
+    if (!is_first) continue;
+    table->routes.prefetch_sources();
+    if (table->subscribers.size() > kFewSubscribers || table->targets.size() > kFewTargets) continue;
+    for (const Target target : table->targets) std::ignore = targets_.find(target);
+    for (const auto& [address, subscription] : table->subscribers) {
+      prefetch_between(&subscription, &subscription + 1);
+      std::ignore = peers_.find(address);
+    }
+  }
+  pages.run();
+  for (const auto& [table, run, is_first] : found) {
+    if (is_first) table->routes.prefetch_record(forecast.prefixes_of(*run).front(), pages);
+  }
+  pages.run();
+}
+
 Rib::Table& Rib::find_or_add_table(TableKey key) {
   if (Table* table = tables_.find(key)) return *table;
   spent_ += kTableCost;
@@ -344,7 +377,6 @@ void Rib::add_counts(Ipv4Address peer, const RouteCounts& more, int sign) {
 // Each of a table's targets is charged all its bytes. So one with many waits until it has gained or lost a
 // few bytes for each, and a change costs no more on average than in any other table.
 void Rib::charge_targets(Table& table) {
-  constexpr size_t kFewTargets = 16;
   constexpr int64_t kSlackBytesForATarget = 16;
   const size_t targets = table.targets.size();
   const uint64_t growth =

@@ -17,6 +17,7 @@
 #include "base/cost.h"
 #include "base/time.h"
 #include "bgp/afi_safi.h"
+#include "border/forecast.h"
 #include "border/paged.h"
 #include "border/subscription.h"
 
@@ -103,6 +104,9 @@ class Rib {
   void announce(Ipv4Address peer, TableKey key, const Path& path, std::span<const Prefix> prefixes,
                 bool external = false, std::optional<Time> held_until = {});
   void withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes);
+
+  // Starts to fetch what announce() and withdraw() will read.
+  void prefetch(const Forecast& forecast) const;
 
   // So much is yet to be done for the peer that no more of its messages should be read.
   [[nodiscard]] bool is_congested(Ipv4Address peer) const;
@@ -244,6 +248,8 @@ class Rib {
   [[nodiscard]] const RdTable* routes_of(TableKey key) const;  // null if there is no such table
 
  private:
+  static constexpr size_t kFewSubscribers = 8;
+
   struct Table {
     RdTable routes;
     PagedSet<Target> targets;       // that any of its routes has had

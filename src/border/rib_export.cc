@@ -159,7 +159,6 @@ void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
 
 // All the subscribers if they are few, which spares looking the targets up.
 Rib::Concerned Rib::peers_concerned(const Table& table, std::span<const Source::Kind* const> kinds) const {
-  constexpr size_t kFewSubscribers = 8;
   Concerned concerned;
   if (table.subscribers.size() <= kFewSubscribers) {
     for (const auto& [address, subscription] : table.subscribers) concerned.push_back(address);
@@ -197,7 +196,9 @@ void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, con
     memory_bytes_ -= subscription.memory_bytes();
     subscription.on_changes(table.routes, changes);
     memory_bytes_ += subscription.memory_bytes();
-    if ((was_idle || subscription.owes_withdrawals() != owed_withdrawals) && is_subscribed(address, key)) {
+    if (!was_idle && subscription.owes_withdrawals() == owed_withdrawals) continue;
+    // Only a walk can have an ended subscription left to drop.
+    if (has_walks(address) ? is_subscribed(address, key) : has_peer(address)) {
       spent_ += kSubscribeCost;
       peers_.at(address).to_send.insert(key);
       news_.peers.insert(address);
