@@ -22,6 +22,10 @@ class SegmentSink {
  public:
   virtual ~SegmentSink() = default;
   virtual MutableBytes add_segment(const Envelope& envelope, size_t size) = 0;
+  // As in tcp::SegmentSink.
+  virtual void seal(const tcp::Tuple& tuple, MutableBytes segment, std::string_view md5_key) {
+    tcp::seal(tuple, segment, md5_key);
+  }
   [[nodiscard]] virtual size_t ways(Vni /*circuit*/, const IpAddress& /*remote*/) const { return 1; }
 };
 
@@ -33,6 +37,9 @@ class CircuitSink final : public tcp::SegmentSink {
     cost_ += kSegmentCost + kSegmentByteCost * size;
     return out_.add_segment(
         {.circuit = circuit_, .local = tuple.local, .remote = tuple.remote, .detours = detours_}, size);
+  }
+  void seal(const tcp::Tuple& tuple, MutableBytes segment, std::string_view md5_key) override {
+    out_.seal(tuple, segment, md5_key);
   }
   void set_detours(uint8_t count) override { detours_ = count; }
   [[nodiscard]] size_t ways(const tcp::Tuple& tuple) const override {

@@ -28,8 +28,8 @@ Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Packed> co
   beat_offset_ = Duration(random_.below(Duration(60s).count()));
 }
 
-void Speaker::on_segment(Time now, const Envelope& envelope, Bytes bytes) {
-  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
+void Speaker::on_segment(Time now, const Envelope& envelope, Bytes bytes, tcp::Checks* checks) {
+  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes, checks);
   if (!segment) return;
   if (monitor_ && envelope.circuit == config_->outline().site.core.vni && monitor_->on_segment(now, *segment))
     return;

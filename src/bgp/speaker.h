@@ -47,7 +47,7 @@ class Speaker {
   Speaker(const Speaker&) = delete;
 
   // Any TCP segment for one of the sandbox's addresses. Takes time in proportion to the segment alone.
-  void on_segment(Time now, const Envelope& envelope, Bytes bytes);
+  void on_segment(Time now, const Envelope& envelope, Bytes bytes, tcp::Checks* checks = nullptr);
 
   void configure(Time now, std::shared_ptr<const config::Packed> config);
 

@@ -78,8 +78,8 @@ Peer& Border::add_peer(PeerContext& context, Ipv4Address address) {
 
 // ---- Inputs
 
-void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes) {
-  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
+void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes, tcp::Checks* checks) {
+  const auto segment = tcp::decode(envelope.remote, envelope.local, bytes, checks);
   if (!segment) return;
   if (const bgp::SessionSettings& sibling = sibling_.session().settings();
       envelope.remote == sibling.remote) {
@@ -393,7 +393,8 @@ void Border::pass_on_news(Time now) {
       news.peers.insert(address);
     }
   }
-  for (const Ipv4Address address : news.peers) std::ignore = std::as_const(peers_).find(address);  // to prefetch
+  for (const Ipv4Address address : news.peers)
+    std::ignore = std::as_const(peers_).find(address);  // to prefetch
   for (const Ipv4Address address : news.peers) update_status(address);
   pass_on_deaths(now, news.dead);
 }

@@ -54,7 +54,7 @@ class Border {
   Border(std::shared_ptr<const config::Packed> config, uint64_t seed);
 
   // As in bgp::Speaker.
-  void on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes);
+  void on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes, tcp::Checks* checks = nullptr);
   void configure(Time now, std::shared_ptr<const config::Packed> config);
   void on_bfd(Time now, const bgp::PeerKey& key, bool up, bool by_packet);
   bgp::ClearResult clear(Time now, const bgp::Clear& clear);  // clear.cc

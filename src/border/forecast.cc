@@ -48,7 +48,8 @@ void Forecast::add(const bgp::Attribute& attribute) {
     const TableKey table{config::RouteDistinguisher{in.u64()}, family_of(*kind)};
     const Bytes address = in.take(bgp::leading_bytes(length));
     if (!in.ok()) return;
-    if (std::exchange(is_first, false) || runs_.back().table != table) runs_.push_back({table, prefixes_.size()});
+    if (std::exchange(is_first, false) || runs_.back().table != table)
+      runs_.push_back({table, prefixes_.size()});
     prefixes_.push_back(uint64_t{length} << 56 | PackedMap::head_of(address) >> 8);
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// The routes that are about to be read, from a glance at UPDATEs that have not been checked. It serves only to
-// fetch their memory together, so it may be wrong, and copies need not agree on it.
+// The routes that are about to be read, from a glance at UPDATEs that have not been checked. It serves only
+// to fetch their memory together, so it may be wrong, and copies need not agree on it.
 
 #include "border/subscription.h"
 

@@ -136,7 +136,9 @@ bool is_less(Bytes a, Bytes b) {
                                                         : Bytes();
 }
 
-inline size_t run_after(Bytes page, size_t offset) { return offset + kRunHeaderBytes + run_at(page, offset).size(); }
+inline size_t run_after(Bytes page, size_t offset) {
+  return offset + kRunHeaderBytes + run_at(page, offset).size();
+}
 
 Bytes first_key(Bytes run) {
   Reader in(run);

@@ -28,8 +28,8 @@ class PackedMap {
   static uint64_t head_of(Bytes key) {
     if (key.size() >= 4) {
       const size_t second = std::min<size_t>(key.size(), 8) - 4;
-      return uint64_t{load_be<uint32_t>(key.data())} << 32 |
-             uint64_t{load_be<uint32_t>(&key[second])} << (32 - 8 * second);
+      return uint64_t{load_be<uint32_t>(key.data())} << 32 | uint64_t{load_be<uint32_t>(&key[second])}
+                                                                 << (32 - 8 * second);
     }
     uint64_t head = 0;
     for (size_t i = 0; i < key.size(); ++i) head |= uint64_t{key[i]} << (56 - 8 * i);

@@ -276,8 +276,8 @@ class Pages {
   std::array<Entry, kFew> few_{};
 };
 
-// Leads straight to values that no other map shares, and so forgets them all when its map is copied. It starts
-// to fetch the whole of a value that it finds.
+// Leads straight to values that no other map shares, and so forgets them all when its map is copied. It
+// starts to fetch the whole of a value that it finds.
 template <class Key, class Value>
 class Shortcuts {
  public:

@@ -243,8 +243,8 @@ void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefi
     change(key, *table, {.peer = peer}, nullptr, prefixes);
 }
 
-// Each loop follows one more pointer for all the tables. The other prefixes of a run are often in the record of
-// its first, which is looked for only in a table that the run before was not in.
+// Each loop follows one more pointer for all the tables. The other prefixes of a run are often in the record
+// of its first, which is looked for only in a table that the run before was not in.
 void Rib::prefetch(const Forecast& forecast) const {
   struct Found {
     const Table* table;

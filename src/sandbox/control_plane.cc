@@ -240,7 +240,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {
     with_bgp([&](auto& bgp) {
-      bgp.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload);
+      bgp.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload,
+                     &plane_.checks_);
     });
   }
 
@@ -328,6 +329,14 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return frame.extend(size);
   }
 
+  // A segment is digested before that, so a follower need seal only what it keeps.
+  void seal(const tcp::Tuple& tuple, MutableBytes segment, std::string_view md5_key) override {
+    digest(XXH3_64bits_withSeed(last_frame_.data(), last_frame_.size(),
+                                XXH3_64bits(md5_key.data(), md5_key.size())));
+    is_last_frame_digested_ = true;
+    if (!plane_.is_replaying_ || last_word_) tcp::seal(tuple, segment, md5_key);
+  }
+
   MutableBytes add_to(wire::FrameSink& sink, wire::Port port, size_t size) {
     digest_last_frame();
     digest(wire::digest(port));
@@ -336,7 +345,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void digest_last_frame() {
-    if (!last_frame_.empty()) digest(XXH3_64bits(last_frame_.data(), last_frame_.size()));
+    if (!std::exchange(is_last_frame_digested_, false) && !last_frame_.empty())
+      digest(XXH3_64bits(last_frame_.data(), last_frame_.size()));
     if (last_word_) {
       last_word_->frame = copy_of(last_frame_);
       plane_.last_words_.push_back(*std::exchange(last_word_, std::nullopt));
@@ -356,6 +366,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   std::map<IpAddress, routing::Adjacency> former_first_hops_;
   bool keeps_last_words_ = false;
   MutableBytes last_frame_;
+  bool is_last_frame_digested_ = false;
   std::optional<LastWord> last_word_;  // if that frame is one
   uint32_t backbone_prefixes_ = 0;
 };

@@ -46,6 +46,16 @@ class ControlPlane {
     return border_ ? border_->history() : speaker_.history();
   }
 
+  // A follower seals no segments, and checks none unless the owner has found a bad one among the same inputs.
+  bool take_bad_segments() { return std::exchange(checks_.have_failed, false); }
+  void replay(bool has_bad_segments, const auto& apply_inputs) {
+    is_replaying_ = true;
+    checks_.are_skipped = !has_bad_segments;
+    apply_inputs();
+    is_replaying_ = false;
+    checks_ = {};
+  }
+
   // Of every frame that it has ever sent, and of where it stands now.
   [[nodiscard]] uint64_t digest() const;
 
@@ -105,6 +115,8 @@ class ControlPlane {
   uint32_t discontinuity_id_ = 0;
   std::vector<bgp::ClearResult> recent_clears_;
   std::vector<LastWord> last_words_;  // the earliest due first
+  tcp::Checks checks_;                // these two are not saved
+  bool is_replaying_ = false;
 };
 
 // Takes frames that go nowhere.

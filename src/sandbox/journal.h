@@ -25,6 +25,7 @@ struct Outcome {
   uint64_t digest = 0;
   Time clock{};  // the owner's, when it closed the batch
   std::optional<forwarding::Meters> meters;
+  bool has_bad_segments = false;  // whose checksum or signature was wrong
 };
 
 class JournalWriter {

@@ -294,6 +294,7 @@ bool Sandbox::has_journal() const { return !state_->journal.empty(); }
 
 Buffer Sandbox::take_journal(Time now, bool with_counters) {
   Outcome outcome{state_->control.digest(), state_->clock(now)};
+  outcome.has_bad_segments = state_->control.take_bad_segments();
   if (with_counters) outcome.meters = state_->forwarder.meters();
   return state_->journal.close(state_->control.progress(), outcome);
 }
@@ -309,7 +310,9 @@ Result<> Sandbox::replay(Time now, Bytes batch) {
   }
   state.forwarder.forget_waiting();
   Discard nowhere;
-  for (const auto& [time, input] : read->inputs) state.apply(time, input, {nowhere, nowhere});
+  state.control.replay(read->outcome.has_bad_segments, [&] {
+    for (const auto& [time, input] : read->inputs) state.apply(time, input, {nowhere, nowhere});
+  });
   Outcome& outcome = read->outcome;
   state.set_clock(now, outcome.clock);
   state.diverged = outcome.digest != state.control.digest() ||

@@ -22,6 +22,7 @@ enum Option : uint8_t {
 
 constexpr size_t kMaxOptionBytes = 40;
 constexpr size_t kSackBlockBytes = 8;
+constexpr size_t kDataOffsetOffset = 12;
 constexpr size_t kChecksumOffset = 16;
 
 using Digest = std::array<uint8_t, MD5_DIGEST_LENGTH>;
@@ -55,6 +56,13 @@ Digest sign(const IpAddress& source, const IpAddress& destination, Bytes segment
 
 uint16_t checksum(const IpAddress& source, const IpAddress& destination, Bytes segment) {
   return wire::pseudo_header(source, destination, wire::Protocol::tcp, segment.size()).add(segment).finish();
+}
+
+bool passes(Checks* checks, const auto& check) {
+  if (checks == nullptr) return check();
+  if (checks->are_skipped || check()) return true;
+  checks->have_failed = true;
+  return false;
 }
 
 // False if a known option has the wrong length.
@@ -128,13 +136,16 @@ void write_options(Writer& out, const Header& header, bool with_signature) {
 
 bool Segment::signed_with(std::string_view md5_key) const {
   if (md5_key.empty() || signature.empty()) return md5_key.empty() && signature.empty();
-  const Digest expected = sign(tuple.remote, tuple.local, wire, payload, md5_key);
-  return CRYPTO_memcmp(expected.data(), signature.data(), expected.size()) == 0;
+  return passes(checks, [&] {
+    const Digest expected = sign(tuple.remote, tuple.local, wire, payload, md5_key);
+    return CRYPTO_memcmp(expected.data(), signature.data(), expected.size()) == 0;
+  });
 }
 
-std::optional<Segment> decode(const IpAddress& source, const IpAddress& destination, Bytes bytes) {
+std::optional<Segment> decode(const IpAddress& source, const IpAddress& destination, Bytes bytes,
+                              Checks* checks) {
   Reader in(bytes);
-  Segment segment{.tuple = {.local = destination, .remote = source}, .wire = bytes};
+  Segment segment{.tuple = {.local = destination, .remote = source}, .wire = bytes, .checks = checks};
   segment.tuple.remote_port = in.u16();
   segment.tuple.local_port = in.u16();
   segment.header.sequence = {in.u32()};
@@ -146,8 +157,8 @@ std::optional<Segment> decode(const IpAddress& source, const IpAddress& destinat
   if (header_bytes < kHeaderBytes) return std::nullopt;
   const Reader options(in.take(header_bytes - kHeaderBytes));
   segment.payload = in.rest();
-  if (!in.ok() || checksum(source, destination, bytes) != 0 || !read_options(options, segment))
-    return std::nullopt;
+  const auto is_whole = [&] { return checksum(source, destination, bytes) == 0; };
+  if (!in.ok() || !passes(checks, is_whole) || !read_options(options, segment)) return std::nullopt;
   return segment;
 }
 
@@ -177,12 +188,16 @@ void send(const Tuple& tuple, const Header& header, Bytes payload, std::string_v
   segment.u32(0);
   segment.bytes(options.written());
   segment.bytes(payload);
+  out.seal(tuple, room, md5_key);
+}
 
+void seal(const Tuple& tuple, MutableBytes segment, std::string_view md5_key) {
   if (!md5_key.empty()) {
-    std::ranges::copy(sign(tuple.local, tuple.remote, room, payload, md5_key),
-                      &room[kHeaderBytes + kSignatureOptionBytes - MD5_DIGEST_LENGTH]);
+    const Bytes payload = segment.subspan(size_t{4} * (segment[kDataOffsetOffset] >> 4));
+    std::ranges::copy(sign(tuple.local, tuple.remote, segment, payload, md5_key),
+                      &segment[kHeaderBytes + kSignatureOptionBytes - MD5_DIGEST_LENGTH]);
   }
-  store_be(&room[kChecksumOffset], checksum(tuple.local, tuple.remote, room));
+  store_be(&segment[kChecksumOffset], checksum(tuple.local, tuple.remote, segment));
 }
 
 void refuse(const Segment& segment, std::string_view md5_key, SegmentSink& out) {

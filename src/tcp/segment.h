@@ -48,6 +48,12 @@ struct Header {
   bool operator==(const Header&) const = default;
 };
 
+// Of the checksums and signatures of the segments in one batch of a journal.
+struct Checks {
+  bool are_skipped = false;  // as the owner has found them all right
+  bool have_failed = false;
+};
+
 // A segment that was received. It points into the bytes that it was decoded from.
 struct Segment {
   Tuple tuple;
@@ -55,6 +61,7 @@ struct Segment {
   Bytes payload;
   Bytes signature;  // empty if it has none
   Bytes wire;
+  Checks* checks = nullptr;
 
   // A request for a new connection.
   [[nodiscard]] bool opens() const { return (header.flags & (kSyn | kAck | kRst | kFin)) == kSyn; }
@@ -68,12 +75,19 @@ struct Segment {
   [[nodiscard]] bool signed_with(std::string_view md5_key) const;
 };
 
+// Fills in the checksum and, with a key, the signature.
+void seal(const Tuple& tuple, MutableBytes segment, std::string_view md5_key);
+
 // Takes segments, which are built in place: the room is filled before the next call. The sink puts an IP
 // header from `tuple.local` to `tuple.remote` before it, and always returns `size` bytes.
 class SegmentSink {
  public:
   virtual ~SegmentSink() = default;
   virtual MutableBytes add_segment(const Tuple& tuple, size_t size) = 0;
+  // For the segment that has just been filled. A sink that sends nothing can spare itself this.
+  virtual void seal(const Tuple& tuple, MutableBytes segment, std::string_view md5_key) {
+    tcp::seal(tuple, segment, md5_key);
+  }
   // For the segments that follow. A sink that has several ways to the peer passes over this many.
   virtual void set_detours(uint8_t /*count*/) {}
   [[nodiscard]] virtual size_t ways(const Tuple& /*tuple*/) const { return 1; }
@@ -81,7 +95,7 @@ class SegmentSink {
 
 // From an IP packet's addresses and payload. Nothing if it is malformed or its checksum is wrong.
 [[nodiscard]] std::optional<Segment> decode(const IpAddress& source, const IpAddress& destination,
-                                            Bytes bytes);
+                                            Bytes bytes, Checks* checks = nullptr);
 
 // Of a segment that has not been checked.
 struct Glance {

@@ -168,6 +168,30 @@ TEST_F(Sandbox, NoticesAFollowerThatWouldSendOtherBytes) {
   EXPECT_THAT(replayed.error().message, HasSubstr("diverged"));
 }
 
+// It checks no segment of a batch in which the owner has found none that was bad.
+TEST_F(Sandbox, AFollowerRefusesTheSegmentsThatItsOwnerDoes) {
+  size_t forged = 0;
+  vpn.drops = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    if (!packet || packet->protocol != wire::Protocol::tcp || !vpn.west.takes(frame)) return false;
+    const tcp::Segment segment = tcp::decode(packet->source, packet->destination, packet->payload).value();
+    if (segment.signature.empty()) return false;
+    Sent reset = frame;
+    const MutableBytes bytes = MutableBytes(reset.bytes).last(packet->payload.size());
+    bytes[13] = tcp::kRst;
+    if (++forged % 2 == 0) {
+      store_be(&bytes[16], uint16_t{0});
+      tcp::seal({packet->source, packet->destination}, bytes, "a guess");
+    }
+    vpn.west.on_frame(vpn.now, reset);
+    return false;
+  };
+  vpn.run_for(60s);
+  EXPECT_GE(forged, 4);
+  vpn.west.hand_over(vpn.now);
+  EXPECT_EQ(vpn.west.owner().resets(), 0);
+}
+
 TEST_F(Sandbox, RefusesACopyThatIsDamagedOrInAnotherFormat) {
   Buffer chunk = vpn.west.owner().start_copy()->next(vpn.now, 1 << 20).bytes;
   ++chunk[3];
