@@ -1,6 +1,6 @@
 # A short stall of all hosts resets sessions that have BFD, whatever their hold time
 
-Bug PF4. Open. Effect: routing.
+Bug PF4. Fixed. Effect: routing.
 
 **Found by** an independent check of the promises, PF4.
 
@@ -8,8 +8,6 @@ Bug PF4. Open. Effect: routing.
 
 **Cause.** Only the owner sends BFD, and the stall is longer than the detection time. A gate can have the routers' BFD wait (`io/handover/bfd_grace.h`), but does so only if it has lost owner and standby.
 
-**On paper.** It could do so whenever both hosts are silent and it has its lease. But it cannot tell their stall from their crash, so that would also change how BFD meets every replacement that starts from config. It has not been built.
+**Fix.** [BFD runs at the gate](bfd-at-the-gate.md), under its lease.
 
-**Until it is fixed.** Give BFD a detection time that is longer than any stall which the hosts can share.
-
-**Test.** `tests/interop/test_stall_is_blamed_on_the_path.py`. No fix has been tried.
+**Test.** `tests/interop/test_stall_is_blamed_on_the_path.py`; `tests/sim/gate_bfd_test.cc`: `OutlastsAStallOfAllHosts`.

@@ -17,9 +17,9 @@ blames nobody, the shadow still stands in, and the wait lapses 400 ms after the 
 
 That mends crashes and hangs, for a culprit that can wait. The rest is given up, as no rule can mend it while shadows share a process:
 
-- **A culprit whose BFD or hold times would not outlive the wait** is promoted at once. Take two histories: in one its input kills any host, and in
+- **A culprit whose hold times would not outlive the wait** is promoted at once. So was any with BFD, until that [ran at the gate](bfd-at-the-gate.md). Take two histories: in one its input kills any host, and in
   the other the host dies of something else, such as bad memory, while it works for that customer. The gate hears the same last words in both. In the
-  second, promise 4 has the shadow serve within the BFD time. In the first, that kills the second host before the others have been copied from it.
+  second, promise 4 has the shadow serve within the hold time. In the first, that kills the second host before the others have been copied from it.
 - **A data packet that hangs a host** reaches the stand-in after 30 ms, before a hang can be told from a stall. To hold it back for longer is to
   give up standing in for every stall.
 - **A customer that gets no new shadow in 3 s,** for its size or for want of room or of a leader, has its only copy on the second host. The culprit's

@@ -1,4 +1,4 @@
-# A gate or an owner that alone is short of CPU is replaced, if its customer has BFD
+# A gate that alone is short of CPU is replaced, if its customer has BFD
 
 Bug Z62. Limit. Effect: overload.
 
@@ -9,6 +9,8 @@ Bug Z62. Limit. Effect: overload.
 **Cause.** Only the gate and the owner can send the customer's BFD packets. If one does not run for BFD's whole time, either another node takes its place or BFD falls, and its peers cannot know beforehand whether it will run again in time. So the two promises cannot both hold.
 
 **Tried.** Waiting for such a node, which is what Perch did before. That cost the sessions (Z20), which is worse.
+
+**Narrowed.** Since [BFD runs at the gate](bfd-at-the-gate.md), an owner is waited for.
 
 **Test.** Expected to fail: `tests/sim/starved_member_test.cc`: `StarvedAlone.IsNotReplaced`.
 

@@ -24,6 +24,7 @@
 
 #include "base/archive.h"
 #include "base/bytes.h"
+#include "fib/bfd_stream.h"
 #include "fib/update.h"
 
 namespace perch::fib {
@@ -40,6 +41,7 @@ inline constexpr uint32_t kMaxGroupId = 2048;
 struct Offer {
   uint64_t prefixes = 0;
   bool takes_lookups = false;
+  bool has_bfd = false;  // and will send its sessions to a node that `ends_bfd`
 };
 
 // A table, in terms of the customer's journal.
@@ -56,6 +58,7 @@ struct Answer {
   bool is_overlaid = false;         // it has entries that are from before a restart, and yet to be swept
   bool heeds_awaited = false;       // otherwise it applies every entry of an overlay at once; see Awaited
   bool shares_last_routes = false;  // it knows of PageRequest, Page and LookupRequest
+  bool ends_bfd = false;            // it knows of BfdMessage
 };
 
 // What holds once a chunk has been applied.
@@ -97,7 +100,9 @@ struct Ack {
 };
 static_assert(kWindowChunks <= 8 * sizeof(Ack::waiting));
 
-struct Reset {};
+struct Reset {
+  bool ends_bfd = false;  // as in Answer
+};
 
 // These two have the epoch and the number of the stream that waits for the copy.
 struct PageRequest {
@@ -119,7 +124,7 @@ struct LookupRequest {
 
 struct Message {
   StreamNumber stream{};
-  std::variant<Offer, Answer, Chunk, Ack, Reset, PageRequest, Page, LookupRequest, Lookup> body;
+  std::variant<Offer, Answer, Chunk, Ack, Reset, PageRequest, Page, LookupRequest, Lookup, BfdMessage> body;
 };
 
 // An update must release no groups, or all from one up to some number. A sorted route takes about three

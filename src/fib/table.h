@@ -37,6 +37,7 @@ class Table {
 
   void begin_overlay();
   void remove_last_routes(Forbidden forbidden);
+  void disable_next_hop(const NextHop& hop);
   void begin_sweep();
   void begin_freeing();
 
@@ -99,6 +100,7 @@ class Table {
   [[nodiscard]] bool must_defer(Family family, const KeyPrefix& prefix, Ref group) const;
   void set_awaited(const Awaited& awaited);
   void write_or_defer(Family family, const KeyPrefix& prefix, Ref group);
+  [[nodiscard]] bool drop_disabled_hops(Ref group);
   void review_from(Reviewing part);
   bool review_part(size_t& budget);
 
@@ -124,6 +126,7 @@ class Table {
 
   Awaited awaited_;
   Forbidden forbidden_;
+  std::vector<NextHop> disabled_;                 // in order, until the last routes have been reviewed
   std::array<Ref, kFamilies.size()> deferred_{};  // tries like TableRecord::routes, which no packet goes by
   Reviewing reviewing_ = Reviewing::nothing;
   KeyPrefix reviewed_to_;

@@ -59,6 +59,29 @@ void Table::remove_last_routes(Forbidden forbidden) {
   review_from(Reviewing::last_ipv4);
 }
 
+void Table::disable_next_hop(const NextHop& hop) {
+  disabled_.insert(std::ranges::lower_bound(disabled_, hop), hop);
+  review_from(Reviewing::last_ipv4);
+}
+
+// False if the group's best path would be left with none.
+bool Table::drop_disabled_hops(Ref group) {
+  const auto is_disabled = [this](const NextHop& hop) { return std::ranges::binary_search(disabled_, hop); };
+  if (disabled_.empty() || !is_last_route(group) ||
+      !any_hop(account_, group, [&](Hop hop) { return is_disabled(to_next_hop(account_, hop)); }))
+    return true;
+  GroupRecord& record = account_.at<GroupRecord>(group);
+  const Hop own{record.own};
+  const bool is_best = Hop{record.best}.kind() != Hop::backbone;
+  std::vector<NextHop> left = to_next_hops(account_, own);
+  std::erase_if(left, is_disabled);
+  if (left.empty() && is_best) return false;
+  publish(record.own, add_hops(left).word);
+  if (is_best) publish(record.best, record.own | (record.best & Hop::kAllowsTransit));
+  release_hops(own);
+  return true;
+}
+
 bool Table::is_last_route(Ref group) const {
   return account_.at<GroupRecord>(group).generation < generation_;
 }
@@ -144,6 +167,7 @@ bool Table::review_part(size_t& budget) {
     return visit_slice(root, reviewed_to_, budget, visitor);
   };
   if (reviewing_ == Reviewing::last_pes) {
+    disabled_.clear();
     return !forbidden_.has_pes || visit(record_->pes, [this](const KeyPrefix& address, Ref pe) {
       if (account_.at<PeRecord>(pe).generation < generation_) remove_pe(address);
     });
@@ -152,7 +176,7 @@ bool Table::review_part(size_t& budget) {
   const Family family = is_ipv4 ? Family::ipv4 : Family::ipv6;
   if (reviewing_ < Reviewing::last_pes) {
     return visit(record_->routes[raw(family)], [&](const KeyPrefix& prefix, Ref group) {
-      if (is_forbidden(family, prefix, group)) write_route(family, prefix, 0);
+      if (is_forbidden(family, prefix, group) || !drop_disabled_hops(group)) write_route(family, prefix, 0);
     });
   }
   // What an earlier replacement left deferred may have been forbidden since, and then counts as withdrawn.

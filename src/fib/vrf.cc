@@ -112,6 +112,12 @@ void Vrf::remove_last_routes(Forbidden forbidden) {
   fib_.sweeping_.insert(circuits_.vrf());
 }
 
+void Vrf::disable_next_hop(Vni circuit, const IpAddress& address) {
+  if (!table_) return;
+  table_->disable_next_hop({NextHop::Kind::neighbour, address, circuit});
+  fib_.sweeping_.insert(circuits_.vrf());
+}
+
 Result<> Vrf::apply(Time now, const Update& update) {
   Table* table = next_table_ ? next_table_.get() : table_.get();
   if (table == nullptr) return fail("the gate has no table to update");
@@ -187,6 +193,10 @@ void Vrf::set_lease(const Lease& lease) {
 
 bool Vrf::forwards(Time now) const {
   return may_forward(fib_.memory(), record_, Stage::user_space, now.time_since_epoch().count());
+}
+
+bool Vrf::has_lease(Time now) const {
+  return fib::has_lease(fib_.memory(), record_, now.time_since_epoch().count());
 }
 
 std::vector<Neighbour> Vrf::last_neighbours(const Neighbour& after, size_t limit) const {

@@ -37,6 +37,8 @@ class Vrf {
   void sweep();
   // Likewise, but only a part of it. A later call takes the place of one that has yet to be worked through.
   void remove_last_routes(Forbidden forbidden);
+  // Likewise, a router as their next hop. A route that has no other is removed.
+  void disable_next_hop(Vni circuit, const IpAddress& address);
 
   // Fails if no table has been begun, the update is unsound, or the customer would take more of the Fib than
   // it leaves free, also in the overflow. A part of it may have been applied then, so the caller should
@@ -69,6 +71,7 @@ class Vrf {
   void fence() { set_lease({}); }
 
   [[nodiscard]] bool forwards(Time now) const;
+  [[nodiscard]] bool has_lease(Time now) const;
   [[nodiscard]] bool has_table() const { return table_ != nullptr; }
   [[nodiscard]] bool is_usable() const { return is_usable_; }
   [[nodiscard]] bool allows_kernel() const { return allows_kernel_; }

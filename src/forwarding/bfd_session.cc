@@ -6,13 +6,12 @@ namespace {
 using std::chrono::microseconds;
 using wire::BfdDiagnostic;
 using wire::BfdState;
+using wire::kShortestBfdGap;
 
 // While the session is not up: no faster (section 6.8.3), and no slower, so that any handshake is short.
 constexpr uint32_t kSlowIntervalUs = 1'000'000;
 
 constexpr uint8_t kMostFarewells = 5;
-
-constexpr int kShortestGapPercent = 75;  // of the interval (section 6.8.7)
 
 // A Final does not say which Poll it answers. Where an earlier one may be under way, the new Poll is sent
 // twice, so that an interval passes first (section 6.8.3).
@@ -57,8 +56,8 @@ void BfdSession::offer_timers() {
 // A shorter interval counts from the last packet (section 6.8.3).
 void BfdSession::hasten() {
   const Duration interval = transmit_interval();
-  if (transmit_at_ > sent_at_ + interval * longest_gap_percent() / 100)
-    transmit_at_ = std::min(transmit_at_, sent_at_ + interval * kShortestGapPercent / 100);
+  if (transmit_at_ > sent_at_ + interval * wire::longest_bfd_gap(multiplier_) / 100)
+    transmit_at_ = std::min(transmit_at_, sent_at_ + interval * kShortestBfdGap / 100);
 }
 
 void BfdSession::enter(Time now, BfdState state, BfdDiagnostic diagnostic) {
@@ -76,10 +75,7 @@ BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet
   if (state_ == BfdState::up && packet.your_discriminator == 0 &&
       packet.my_discriminator != peer_.discriminator)
     return Change::none;
-  peer_ = {packet.my_discriminator,
-           packet.multiplier,
-           packet.demand && packet.state == BfdState::up,
-           {packet.desired_tx_us, packet.required_rx_us}};
+  note_heard(packet);
   if (packet.final && polling_ && polls_owed_ == 0) {
     polling_ = false;
     in_force_ = offered_;
@@ -91,6 +87,13 @@ BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet
   if (state_ == BfdState::admin_down) return Change::none;
   owes_final_ |= packet.poll;
   return advance(now, packet.state);
+}
+
+void BfdSession::note_heard(const wire::BfdPacket& packet) {
+  peer_ = {packet.my_discriminator,
+           packet.multiplier,
+           packet.demand && packet.state == BfdState::up,
+           {packet.desired_tx_us, packet.required_rx_us}};
 }
 
 BfdSession::Change BfdSession::advance(Time now, BfdState peer_state) {
@@ -138,18 +141,19 @@ BfdSession::Change BfdSession::expire(Time now, Duration grace) {
 
 // Section 6.8.7.
 std::optional<wire::BfdPacket> BfdSession::poll_output(Time now, bool is_awaited) {
-  wire::BfdPacket next = packet();
-  if (std::exchange(owes_final_, false)) {
-    next.final = true;
-    return next;
-  }
+  if (std::exchange(owes_final_, false)) return wire::as_final(packet());
+  return poll_periodic(now, is_awaited);
+}
+
+std::optional<wire::BfdPacket> BfdSession::poll_periodic(Time now, bool is_awaited) {
   if (now < transmit_at_ || !may_transmit()) return std::nullopt;
-  const auto percent = static_cast<int64_t>(kShortestGapPercent +
-                                            random_.below(longest_gap_percent() - kShortestGapPercent + 1));
+  const auto percent = static_cast<int64_t>(
+      kShortestBfdGap + random_.below(wire::longest_bfd_gap(multiplier_) - kShortestBfdGap + 1));
+  wire::BfdPacket next = packet();
   sent_at_ = now;
   transmit_at_ = now + transmit_interval() * percent / 100;
   if (state_ == BfdState::admin_down) --farewells_;
-  next.poll = polling_ || (is_awaited && (state_ == BfdState::down || state_ == BfdState::init));
+  next.poll |= is_awaited && (state_ == BfdState::down || state_ == BfdState::init);
   if (next.poll && !polling_) polls_owed_ = kPollsAfterAnother;
   if (polling_ && polls_owed_ > 0) --polls_owed_;
   return next;
@@ -157,18 +161,56 @@ std::optional<wire::BfdPacket> BfdSession::poll_output(Time now, bool is_awaited
 
 bool BfdSession::may_transmit() const {
   if (state_ == BfdState::admin_down) return farewells_ > 0;
-  const bool silenced = peer_.demands_silence && state_ == BfdState::up && !polling_;
-  return peer_.timers.required_rx_us != 0 && !silenced;
+  return wire::wants_periodic_packets(packet(), heard());
 }
 
 wire::BfdPacket BfdSession::packet() const {
   return {.state = state_,
           .diagnostic = diagnostic_,
+          .poll = polling_,
           .multiplier = multiplier_,
           .my_discriminator = discriminator_,
           .your_discriminator = peer_.discriminator,
           .desired_tx_us = offered_.desired_tx_us,
           .required_rx_us = offered_.required_rx_us};
+}
+
+// What a peer that is Up repeats.
+wire::BfdPacket BfdSession::heard() const {
+  return {.state = BfdState::up,
+          .poll = owes_final_,
+          .demand = peer_.demands_silence,
+          .multiplier = peer_.multiplier,
+          .my_discriminator = peer_.discriminator,
+          .your_discriminator = discriminator_,
+          .desired_tx_us = peer_.timers.desired_tx_us,
+          .required_rx_us = peer_.timers.required_rx_us};
+}
+
+void BfdSession::describe(fib::BfdEntry& entry) const {
+  entry.said = packet();
+  entry.heard = heard();
+  entry.in_force = in_force_;
+}
+
+void BfdSession::adopt(Time now, const fib::BfdEntry& entry) {
+  state_ = BfdState::up;
+  diagnostic_ = BfdDiagnostic::none;
+  discriminator_ = entry.discriminator();
+  offered_ = {entry.said.desired_tx_us, entry.said.required_rx_us};
+  in_force_ = entry.in_force;
+  polling_ = entry.said.poll;
+  polls_owed_ = polling_ ? kPollsAfterAnother : 0;
+  owes_final_ = false;
+  note_heard(entry.heard);
+  offer_timers();
+  detect_at_ = now + detection_time();
+  transmit_at_ = now;
+}
+
+Time BfdSession::follow_gate(Time now) {
+  std::ignore = poll_periodic(now, /*is_awaited=*/false);
+  return may_transmit() ? transmit_at_ : kNever;
 }
 
 Time BfdSession::next_deadline(Duration grace) const {
@@ -177,12 +219,8 @@ Time BfdSession::next_deadline(Duration grace) const {
   return may_transmit() ? std::min(transmit_at_, expire_at) : expire_at;
 }
 
-Duration BfdSession::transmit_interval() const {
-  return microseconds(std::max({in_force_.desired_tx_us, peer_.timers.required_rx_us, 1000u}));
-}
+Duration BfdSession::transmit_interval() const { return wire::bfd_interval(in_force_, heard()); }
 
-Duration BfdSession::detection_time() const {
-  return peer_.multiplier * microseconds(std::max(in_force_.required_rx_us, peer_.timers.desired_tx_us));
-}
+Duration BfdSession::detection_time() const { return wire::bfd_detection_time(in_force_, heard()); }
 
 }  // namespace perch::forwarding

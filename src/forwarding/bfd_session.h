@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "config/customer.h"
+#include "fib/bfd_stream.h"
 #include "wire/bfd.h"
 
 namespace perch::forwarding {
@@ -39,6 +40,19 @@ class BfdSession {
   std::optional<wire::BfdPacket> poll_output(Time now, bool is_awaited = false);
   [[nodiscard]] Time next_deadline(Duration grace = {}) const;
 
+  // --- While it is Up, the gate can send the packets and mind the detection time.
+
+  // Fills in the packets and timers.
+  void describe(fib::BfdEntry& entry) const;
+  // Goes on with a session that the gate has kept Up.
+  void adopt(Time now, const fib::BfdEntry& entry);
+  // In place of poll_output(). It counts the gate's Polls by the time, and returns when the next is due.
+  Time follow_gate(Time now);
+  [[nodiscard]] bool counts_polls() const { return polling_ && polls_owed_ > 0; }
+  void forget_final() { owes_final_ = false; }
+  // For the next expire().
+  void note_timeout(Time at) { detect_at_ = at; }
+
   [[nodiscard]] bool is_finished() const { return state_ == wire::BfdState::admin_down && farewells_ == 0; }
   [[nodiscard]] wire::BfdState state() const { return state_; }
   [[nodiscard]] uint32_t discriminator() const { return discriminator_; }
@@ -54,12 +68,7 @@ class BfdSession {
   }
 
  private:
-  struct Timers {
-    uint32_t desired_tx_us = 0;
-    uint32_t required_rx_us = 0;
-
-    bool operator==(const Timers&) const = default;
-  };
+  using Timers = wire::BfdTimers;
 
   struct Peer {
     uint32_t discriminator = 0;
@@ -72,9 +81,11 @@ class BfdSession {
   void enter(Time now, wire::BfdState state, wire::BfdDiagnostic diagnostic);
   void offer_timers();
   void hasten();
-  [[nodiscard]] int longest_gap_percent() const { return multiplier_ == 1 ? 90 : 100; }
+  void note_heard(const wire::BfdPacket& packet);
+  std::optional<wire::BfdPacket> poll_periodic(Time now, bool is_awaited);
   [[nodiscard]] bool may_transmit() const;
   [[nodiscard]] wire::BfdPacket packet() const;
+  [[nodiscard]] wire::BfdPacket heard() const;
 
   wire::BfdState state_ = wire::BfdState::down;
   wire::BfdDiagnostic diagnostic_ = wire::BfdDiagnostic::none;

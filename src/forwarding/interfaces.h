@@ -111,6 +111,7 @@ class Interfaces {
   [[nodiscard]] const Interface* facing(const IpAddress& address) const;
 
   [[nodiscard]] const MultihopPeer* multihop_peer(const IpAddress& address) const;
+  [[nodiscard]] bool has_multihop_peers() const { return !multihop_peers_.empty(); }
   // The one whose session has the packet's two addresses, if any.
   [[nodiscard]] const MultihopPeer* multihop_sender(const Interface& in, const wire::IpHeader& packet) const;
   [[nodiscard]] Vni session_circuit(const Interface& in, const wire::IpHeader& packet) const {

@@ -97,7 +97,8 @@ void Links::configure_bfd(Time now) {
     const BfdPeer* running = find_bfd(key);
     const bool is_wanted = use.by_bgp || use.by_routes;
     // The router has left the idle session, which would now fail at once.
-    if (is_wanted && running != nullptr && !running->is_wanted && running->session.is_overdue(now))
+    if (is_wanted && running != nullptr && !running->is_wanted && !is_at_gate(*running) &&
+        running->session.is_overdue(now))
       running = nullptr;
     BfdPeer& peer =
         peers.emplace_back(running != nullptr ? *running
@@ -115,6 +116,7 @@ void Links::configure_bfd(Time now) {
     if (peer.is_wanted) peer.session.configure(now, config::faster_of(use.by_bgp, use.by_routes));
   }
   bfd_ = std::move(peers);
+  ++bfd_changes_;
   bfd_changed_ = true;
   if (!bfd_.empty()) bfd_at_ = now;
 }
@@ -172,19 +174,29 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   auto* peer = const_cast<BfdPeer*>(find_bfd(in, packet));
   const auto control = peer != nullptr ? wire::parse_bfd(packet, port_of(*peer)) : std::nullopt;
   if (!control) return;
-  const bool was_up = peer->session.state() == wire::BfdState::up;
-  const BfdSession::Change change = peer->session.on_packet(now, *control);
-  if (was_up != (peer->session.state() == wire::BfdState::up))
-    listener.on_bfd_event(peer->neighbour.address, was_up ? reason_given_in(*control) : BfdEvent::up);
-  report_bfd(now, change, *peer, listener, /*by_packet=*/true);
-  if (peer->session.state() == wire::BfdState::up) {
-    neighbours_.confirm(now, in, peer->neighbour.address);
-  } else if (control->state == wire::BfdState::admin_down &&
-             (was_up || peer->verdict != BfdPeer::Verdict::up)) {
-    // RFC 5882, 3.2. It may still name the discriminator of a sandbox that has been lost since.
-    set_verdict(now, *peer, BfdPeer::Verdict::up);
+  on_bfd_packet(now, *peer, *control, listener);
+  if (peer->session.state() == wire::BfdState::up) neighbours_.confirm(now, in, peer->neighbour.address);
+}
+
+void Links::on_bfd_packet(Time now, BfdPeer& peer, const wire::BfdPacket& packet, LinkListener& listener) {
+  ++bfd_changes_;
+  const bool was_up = peer.session.state() == wire::BfdState::up;
+  if (is_at_gate(peer)) peer.session.forget_final();  // a peer repeats its Poll until the gate has answered
+  const BfdSession::Change change = peer.session.on_packet(now, packet);
+  const bool is_up = peer.session.state() == wire::BfdState::up;
+  if (is_up && !was_up) {
+    peer.serial = std::max(peer.serial, least_serial_) + 1;
+    peer.adopted_hop.reset();
   }
-  bfd_at_ = std::min(bfd_at_, peer->session.next_deadline());
+  if (was_up != is_up)
+    listener.on_bfd_event(peer.neighbour.address, was_up ? reason_given_in(packet) : BfdEvent::up);
+  report_bfd(now, change, peer, listener, /*by_packet=*/true);
+  // RFC 5882, 3.2. It may still name the discriminator of a sandbox that has been lost since.
+  if (!is_up && packet.state == wire::BfdState::admin_down &&
+      (was_up || peer.verdict != BfdPeer::Verdict::up))
+    set_verdict(now, peer, BfdPeer::Verdict::up);
+  if (!is_at_gate(peer) || peer.session.counts_polls())
+    bfd_at_ = std::min(bfd_at_, peer.session.next_deadline());
 }
 
 void Links::report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkListener& listener,
@@ -272,6 +284,7 @@ void Links::inherit(Time now, std::span<const fib::Neighbour> neighbours) {
 
 void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
   if (!started_) return;
+  if (is_bfd_at_gate_ && neighbours_.next_deadline() <= now) confirm_bfd_peers(now);
   neighbours_.poll(now, out, [&](const routing::Adjacency& each) { return listener.is_bgp_next_hop(each); });
   gateways_.poll(now, *interfaces_, neighbours_, out);
   if (bfd_at_ <= now) poll_bfd(now, out, listener);
@@ -281,29 +294,47 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
   for (BfdPeer& peer : bfd_) {
+    // Its Down would end the session that the gate may have kept Up.
+    if (awaits_gates_sessions_ && peer.session.state() != wire::BfdState::up) continue;
     run_bfd_timers(now, peer, listener);
+    if (is_at_gate(peer)) {
+      // One that idles must look at BGP now and then.
+      if (peer.session.counts_polls() || !peer.is_wanted)
+        bfd_at_ = std::min(bfd_at_, peer.session.follow_gate(now));
+      continue;
+    }
     while (const auto packet = peer.session.poll_output(now, peer.is_awaited()))
-      send_bfd(peer, *packet, out, listener);
-    bfd_at_ = std::min({bfd_at_, peer.session.next_deadline(peer.is_wanted ? 0s : kIdleBfdGrace),
+      fib::add_bfd_frame(out, way_to(peer, listener), *packet);
+    bfd_at_ = std::min({bfd_at_, peer.session.next_deadline(grace_of(peer)),
                         peer.is_awaited() ? peer.starts_until : kNever});
   }
   std::erase_if(bfd_, [](const BfdPeer& peer) { return peer.session.is_finished(); });
 }
 
+Duration Links::grace_of(const BfdPeer& peer) { return peer.is_wanted ? 0s : kIdleBfdGrace; }
+
 void Links::run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener) {
   BfdSession& session = peer.session;
-  const IpAddress& address = peer.neighbour.address;
   if (!peer.is_wanted) {
+    ++bfd_changes_;
     const bool was_up = session.state() == wire::BfdState::up;
     wind_down(now, session, listener.bgp_with(peer.neighbour));
     if (was_up && session.state() != wire::BfdState::up) {
-      listener.on_bfd_event(address, BfdEvent::disabled);
+      listener.on_bfd_event(peer.neighbour.address, BfdEvent::disabled);
       bfd_changed_ = true;
+      session.resume(now);
     }
   }
+  if (!is_at_gate(peer)) expire_bfd(now, peer, grace_of(peer), listener);
+}
+
+void Links::expire_bfd(Time now, BfdPeer& peer, Duration grace, LinkListener& listener) {
+  BfdSession& session = peer.session;
+  const IpAddress& address = peer.neighbour.address;
   const Time silent_since = session.silent_since();
   const Duration detection_time = session.detection_time();
-  if (session.expire(now, peer.is_wanted ? 0s : kIdleBfdGrace) == BfdSession::Change::failed) {
+  if (session.expire(now, grace) == BfdSession::Change::failed) {
+    ++bfd_changes_;
     // A router may drop its BFD session with the BGP session, and without a word. If BGP has come up again
     // since, the path has worked during this silence.
     const BgpStanding bgp = listener.bgp_with(peer.neighbour);
@@ -320,18 +351,22 @@ void Links::run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener) {
   }
 }
 
-void Links::send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::FrameSink& out,
-                     const LinkListener& listener) const {
+fib::BfdEntry Links::way_to(const BfdPeer& peer, const LinkView& above) const {
   const routing::Adjacency& to = peer.neighbour;
+  fib::BfdEntry way{.circuit = to.circuit, .peer = to.address, .port = port_of(peer)};
   const Interface* on = interfaces_->find(to.circuit);
-  if (on == nullptr) return;
+  if (on == nullptr) return way;
   const MultihopPeer* multihop = peer.is_beside_multihop ? nullptr : as_multihop(*interfaces_, to);
   // Through a gateway, it follows the way that BGP has found.
-  const uint8_t detours = on->core ? listener.bgp_with(to).detours : 0;
-  const auto hop = peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address)
-                                           : hop_to_peer(*on, to.address, listener, {detours, false});
+  const uint8_t detours = on->core ? above.bgp_with(to).detours : 0;
+  auto hop = peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address)
+                                     : hop_to_peer(*on, to.address, above, {detours, false});
+  if (!hop && peer.adopted_hop && !above.bgp_with(to).up_since) hop = peer.adopted_hop;
   const auto source = multihop != nullptr ? multihop->local : on->address_toward(to.address);
-  if (hop && source) wire::add_bfd_frame(out, *hop, *source, to.address, packet, port_of(peer));
+  if (!source) return way;
+  way.source = *source;
+  way.hop = hop;
+  return way;
 }
 
 uint16_t Links::port_of(const BfdPeer& peer) const {
@@ -347,7 +382,7 @@ uint16_t Links::bfd_port(const routing::Adjacency& neighbour) const {
 }
 
 std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer,
-                                            const LinkListener& listener, Detour detour) const {
+                                            const LinkView& listener, Detour detour) const {
   if (as_multihop(*interfaces_, {on.vni, peer}) != nullptr) {
     const auto first = listener.first_hop_to(peer);
     const Interface* exit = first ? interfaces_->find(first->circuit) : nullptr;

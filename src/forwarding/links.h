@@ -5,6 +5,7 @@
 
 #include "fib/update.h"
 #include "forwarding/bfd_session.h"
+#include "forwarding/bfd_word.h"
 #include "forwarding/detour.h"
 #include "forwarding/doubted_pes.h"
 #include "forwarding/gateway_probes.h"
@@ -33,16 +34,10 @@ struct BgpStanding {
   uint8_t detours = 0;                // as in tcp::Connection, while it is up
 };
 
-// What lies above.
-class LinkListener {
+// What lies above, for those who only read.
+class LinkView {
  public:
-  virtual ~LinkListener() = default;
-  virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
-  virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
-  // `by_packet`: the neighbour said so, as opposed to falling silent.
-  virtual void on_bfd(const routing::Adjacency& neighbour, bool up, bool by_packet) = 0;
-  // For the record. It comes before on_bfd(), and also for what is no failure.
-  virtual void on_bfd_event(const IpAddress& /*neighbour*/, BfdEvent /*event*/) {}
+  virtual ~LinkView() = default;
   // Whether a BGP route has it as a third-party next hop.
   [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
   [[nodiscard]] virtual BgpStanding bgp_with(const routing::Adjacency& /*neighbour*/) const { return {}; }
@@ -50,6 +45,16 @@ class LinkListener {
       const IpAddress& /*multihop_peer*/) const {
     return std::nullopt;
   }
+};
+
+class LinkListener : public LinkView {
+ public:
+  virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
+  virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
+  // `by_packet`: the neighbour said so, as opposed to falling silent.
+  virtual void on_bfd(const routing::Adjacency& neighbour, bool up, bool by_packet) = 0;
+  // For the record. It comes before on_bfd(), and also for what is no failure.
+  virtual void on_bfd_event(const IpAddress& /*neighbour*/, BfdEvent /*event*/) {}
 };
 
 class Links {
@@ -84,6 +89,15 @@ class Links {
   // Whether BFD, ARP or neighbour discovery has yet to say if some static next hop works.
   [[nodiscard]] bool is_relearning_next_hops() const;
 
+  // links_at_gate.cc
+  void on_gates_word(Time now, const BfdWord& word, LinkListener& listener);
+  [[nodiscard]] bool is_bfd_at_gate() const { return is_bfd_at_gate_; }
+  [[nodiscard]] bool awaits_gates_sessions() const { return awaits_gates_sessions_; }
+  // The sessions that are Up.
+  [[nodiscard]] std::vector<fib::BfdEntry> bfd_entries(const LinkView& above) const;
+  // Rises whenever those may have changed. Nothing if some follow routes, so that any input may change them.
+  [[nodiscard]] std::optional<uint64_t> bfd_version() const;
+
   // When pes() has a deadline.
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
     pes_.poll(now, in_table, *interfaces_, neighbours_, out);
@@ -117,7 +131,7 @@ class Links {
   [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.
   [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer,
-                                                     const LinkListener& listener, Detour detour = {}) const;
+                                                     const LinkView& listener, Detour detour = {}) const;
   [[nodiscard]] size_t ways_to_peer(const Interface& on, const IpAddress& peer) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
@@ -128,7 +142,7 @@ class Links {
   template <class Archive>
   void fields(Archive& a) {
     a(started_, neighbours_, bfd_, bfd_at_, pes_, random_, bfd_changed_, advertiser_);
-    a.advisory(doubted_pes_, gateways_);
+    a.advisory(doubted_pes_, gateways_, is_bfd_at_gate_, awaits_gates_sessions_, least_serial_);
   }
 
  private:
@@ -152,13 +166,26 @@ class Links {
     bool is_wanted = true;
     bool is_for_bgp = false;
     bool is_for_routes = false;
-    bool is_beside_multihop = false;  // over one hop, to an address that is a multihop neighbour too
+    bool is_beside_multihop = false;         // over one hop, to an address that is a multihop neighbour too
+    uint64_t serial = 0;                     // as in fib::BfdEntry
+    std::optional<wire::Hop> adopted_hop{};  // serves until ARP and the routes have caught up
+
+    template <class Archive>
+    void fields(Archive& a) {
+      a(neighbour, session, starts_until, verdict, is_wanted, is_for_bgp, is_for_routes, is_beside_multihop);
+      a.advisory(serial, adopted_hop);
+    }
   };
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                  wire::FrameSink& out, LinkListener& listener);
   void on_probe_reply(Time now, const wire::IpPacket& packet);
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
+  void on_bfd_packet(Time now, BfdPeer& peer, const wire::BfdPacket& packet, LinkListener& listener);
+  void adopt_bfd(Time now, BfdPeer& peer, const fib::BfdEntry& entry, LinkListener& listener);
+  void end_bfd(Time now, BfdPeer& peer, const fib::BfdEntry& entry, LinkListener& listener);
+  void confirm_bfd_peers(Time now);
+  void expire_bfd(Time now, BfdPeer& peer, Duration grace, LinkListener& listener);
   void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                    LinkListener& listener);
   void report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkListener& listener, bool by_packet);
@@ -167,8 +194,11 @@ class Links {
   void configure_bfd(Time now);
   void run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
-  void send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::FrameSink& out,
-                const LinkListener& listener) const;
+  [[nodiscard]] fib::BfdEntry way_to(const BfdPeer& peer, const LinkView& above) const;
+  [[nodiscard]] bool is_at_gate(const BfdPeer& peer) const {
+    return is_bfd_at_gate_ && peer.session.state() == wire::BfdState::up;
+  }
+  [[nodiscard]] static Duration grace_of(const BfdPeer& peer);
   [[nodiscard]] uint16_t port_of(const BfdPeer& peer) const;
   [[nodiscard]] const BfdPeer* find_bfd(const BfdPeer::Key& key) const;
   [[nodiscard]] const BfdPeer* find_bfd(const routing::Adjacency& neighbour, uint16_t port) const;
@@ -185,6 +215,10 @@ class Links {
   bool bfd_changed_ = false;  // since take_bfd_down()
   RouterAdvertiser advertiser_;
   GatewayProbes gateways_;
+  bool is_bfd_at_gate_ = false;
+  bool awaits_gates_sessions_ = false;
+  uint64_t least_serial_ = 0;
+  uint64_t bfd_changes_ = 0;  // not part of the state
 };
 
 }  // namespace perch::forwarding

@@ -197,6 +197,7 @@ void Neighbours::schedule(Neighbour& neighbour, Time at) {
 }
 
 void Neighbours::log_change(const Interface& on, const Neighbour& neighbour) {
+  ++changes_;
   if (fib_log_ != nullptr) fib_log_->add_neighbour(on.vni, neighbour.address);
 }
 

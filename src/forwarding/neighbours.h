@@ -149,6 +149,9 @@ class Neighbours {
   // Rises whenever a packet that waits for a neighbour may have to wait no longer. Not part of the state.
   [[nodiscard]] uint64_t version() const { return version_; }
 
+  // Rises whenever a neighbour's MAC or switch may have changed. Not part of the state either.
+  [[nodiscard]] uint64_t changes() const { return changes_; }
+
   [[nodiscard]] size_t learned() const { return learned_; }
   [[nodiscard]] size_t size() const { return learned_ + configured_; }
 
@@ -198,6 +201,7 @@ class Neighbours {
   bool liveness_changed_ = false;  // since take_dead_next_hops()
   std::vector<Ipv4Address> blocked_gateways_;
   uint64_t version_ = 0;
+  uint64_t changes_ = 0;
   routing::FibLog* fib_log_ = nullptr;
 };
 

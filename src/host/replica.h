@@ -14,6 +14,7 @@
 #include "host/head_answerer.h"
 #include "host/hold.h"
 #include "host/outbox.h"
+#include "host/publishing/bfd_publisher.h"
 #include "host/publishing/publication.h"
 #include "host/restart_orders.h"
 #include "host/turns.h"
@@ -179,6 +180,7 @@ class Replica final : public ownership::ReplicaControl {
   Holding holding_;
   Outbox outbox_;
   std::unique_ptr<Publication> publication_;  // while it is the owner
+  std::unique_ptr<BfdPublisher> bfd_;         // likewise
   Feed feed_;
   Brake brake_;
   Follower follower_;

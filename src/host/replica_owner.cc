@@ -41,6 +41,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];
   tally();
   tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
+  if (has_bfd() && !(resumes && serve.handed_over))
+    sandbox.on_bfd_word(now, {forwarding::BfdWord::Kind::asked, {}, serve.epoch}, outbox_.output());
   if (!resumes) {
     sandbox.restart(now, serve.outage, outbox_.output(), restart_orders_.told_peers(now));
   } else if (!serve.handed_over) {
@@ -82,6 +84,9 @@ void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_o
   if (first) {
     holding_.sandbox()->take_queue(outbox_.output());
     turns_.on_taken();
+    // A next owner of release 0.2.1 goes by the detection times, which this renews.
+    if (sandbox()->links().is_bfd_at_gate())
+      holding_.sandbox()->on_bfd_word(now, {forwarding::BfdWord::Kind::taken}, outbox_.output());
     holding_.sandbox()->pass_on_waiting_packets(now);
     write_journal(now, /*with_counters=*/true);
   }

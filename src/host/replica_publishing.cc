@@ -6,6 +6,9 @@ namespace perch::host {
 
 void Replica::on_table_message(Time now, const node::Link& from, const fib::Message& message) {
   if (!publication_) return;
+  if (bfd_->on_message(now, from.incarnation(), message, is_running() ? holding_.sandbox() : nullptr,
+                       outbox_.output()))
+    return;
   const auto* lookup = std::get_if<fib::Lookup>(&message.body);
   if (lookup == nullptr) return publication_->on_message(now, from.incarnation(), message);
   if (fsm_.owns(from.incarnation(), fsm_.epoch())) holding_.sandbox()->on_lookup(now, *lookup);
@@ -22,6 +25,8 @@ Time Replica::publish(Time now, bool hears_gate) {
     publication_ = std::make_unique<Publication>(
         host_.fabric, host_.table_links, host_.fabric.watch(fsm_.gate()), port_.customer, fsm_.epoch());
     publication_->set_io_nodes(gates_);
+    bfd_ = std::make_unique<BfdPublisher>(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer,
+                                          fsm_.epoch());
   }
   if (sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
   const forwarding::FibSource entries = sandbox()->fib_source(now);
@@ -40,11 +45,13 @@ Time Replica::publish(Time now, bool hears_gate) {
   if (!publication_->shares_last_routes() || !publication_->may_be_in_use())
     holding_.sandbox()->forget_gate_routes();
   holding_.fib_history().set_first_unsent(publication_->first_unsent());
-  return poll_at;
+  return std::min(poll_at,
+                  bfd_->poll(now, gates_, *holding_.sandbox(), source.head, is_running(), outbox_.output()));
 }
 
 void Replica::stop_publishing() {
   publication_.reset();
+  bfd_.reset();
   if (sandbox() != nullptr) holding_.sandbox()->forget_gate_routes();
   holding_.fib_history().set_first_unsent(UINT64_MAX);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/bfd/bfd_sessions.h"
 #include "io/counting/counter_transfer.h"
 #include "io/datapath/forwarding_state.h"
 #include "io/diagnostics/interruptions.h"
@@ -37,6 +38,7 @@ struct Customer : ForwardingState, HandoverState {
   std::optional<TableLease> lease;
   CounterTransfer counter_transfer{counters};
   ReceivedTable table;
+  BfdSessions bfd;
 
   std::vector<node::Watch> watches;
   std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts

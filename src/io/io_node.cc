@@ -116,8 +116,10 @@ class IoNode final : public node::Member {
   Egress egress_;
   Grantors grantors_{fib_, fabric(), [this] { egress_.flush(); }};
   Dispatcher dispatcher_{fabric(), network(), fib_, egress_, drops_};
-  Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
-  Outbound outbound_{egress_, dispatcher_, drops_};
+  node::Agenda agenda_;
+  BfdEngine bfd_{fabric(), network(), egress_, agenda_, raw(settings().self.incarnation)};
+  Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, bfd_, drops_};
+  Outbound outbound_{egress_, dispatcher_, bfd_, drops_};
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   EvpnRoutes evpn_routes_{settings(), network()};
   StationHints station_hints_{classifier_, dispatcher_, reachability_};
@@ -141,8 +143,7 @@ class IoNode final : public node::Member {
     bool has_standby = false;
   };
   absl::flat_hash_map<CustomerId, LastTerm> forgotten_;
-  node::Agenda agenda_;
-  TableReceiver tables_{fabric(), network(), fib_, drops_, agenda_};
+  TableReceiver tables_{fabric(), network(), fib_, drops_, agenda_, bfd_};
   bool is_leaderless_ = false;
 };
 
@@ -503,12 +504,13 @@ Time IoNode::work(Time now, bool liveness_changed) {
   read_evpn_routes(now);
   const bool has_chunks = tables_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
+  const Time bfd_at = bfd_.poll(now);
   const Time routes_at = evpn_routes_.poll(now);
   if (evpn_routes_.has_news()) report_soon();
   const Time probe_at = reachability_.next_deadline();
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
-                   probe_at, broadcast_at, routes_at,
+                   probe_at, broadcast_at, routes_at, bfd_at,
                    counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
 }
 
@@ -565,9 +567,12 @@ void IoNode::attend(Time now, Customer& customer) {
   std::erase_if(customer.removed_circuits, [&](const auto& removed) { return now >= removed.until; });
   const Time forget_at = customer.removed_circuits.empty() ? kNever : customer.removed_circuits.front().until;
   const Time retire_at = retire(now, customer);
+  const Duration hosts_silence = bfd_.follow(now, customer) ? Duration::max() : customer.bfd_silence;
+  customer.gate.set_hosts_bfd_silence(hosts_silence);
+  customer.crashes.set_bfd_silence(hosts_silence);
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at =
-      customer.starvation.poll(now, customer.bfd_silence, customer.watches, customer.io_nodes);
+      customer.starvation.poll(now, hosts_silence, customer.watches, customer.io_nodes);
   if (auto paths = path_users_.take_new_paths(customer.id)) customer.gate.set_paths(*std::move(paths));
   customer.gate.set_leaderless(is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
@@ -588,6 +593,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
+  bfd_.follow(now, customer);
   const Time data_at = customer.awaits_announcements ? customer.opened_at + Merge::kAnnouncedWithin : kNever;
   const Time evpn_at = evpn_routes_.follow(now, customer);
   dispatcher_.review(customer);
@@ -609,7 +615,8 @@ void IoNode::attend(Time now, Customer& customer) {
 
 // Without its lease the gate may have been replaced, and would draw the switches from its successor.
 Time IoNode::prolong_bfd(Time now, Customer& customer) {
-  if (!customer.gate.awaits_leader() || !customer.has_table_in_force(now)) return kNever;
+  if (!customer.gate.awaits_leader() || !customer.has_table_in_force(now) || customer.bfd.is_whole)
+    return kNever;
   const Time again_at = customer.bfd_grace.poll(
       now, [&](const wire::Frame& frame) { send_for_sandbox(now, egress_, customer, frame); });
   egress_.flush();
@@ -699,6 +706,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   dispatcher_.cancel_review(customer);
   customer.lease->follow_vrf(customer.gate);
   tables_.forget(customer);
+  bfd_.forget(customer);
   customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
@@ -717,6 +725,7 @@ void IoNode::measure(Metrics& metrics) {
   reachability_.measure(metrics);
   evpn_routes_.measure(metrics);
   tables_.measure(metrics);
+  bfd_.measure(metrics);
   for (const CustomerId id : held_) collect_counts(*customers_.at(id));
   measure_tables(fib_, drops_, metrics);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."},

@@ -48,7 +48,6 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_rival_vtep(customer.rival_vtep.value);
   report.set_has_ready_shadow(customer.gate.has_ready_shadow());
   report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));
-  report.set_missed_bfd_limit_us(static_cast<uint32_t>(customer.gate.missed_bfd_limit().value_or(0s) / 1us));
   for (std::string& node : customer.gate.waiting_for()) report.add_waiting_for(std::move(node));
   for (const Incarnation host : customer.gate.leaderless_hosts()) report.add_leaderless(raw(host));
   customer.crashes.for_each_crashed([&](Incarnation host) { report.add_crashed(raw(host)); });

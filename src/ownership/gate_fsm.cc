@@ -163,17 +163,18 @@ void GateFsm::limit_revision(Revision revision, Time time) {
 
 // An owner that falls silent during a hold has sent no BFD packet since that began.
 Duration GateFsm::patience_with_owner(Time now) const {
-  const Duration usual = promote_after(bfd_silence_);
+  const Duration usual = promote_after(hosts_bfd_silence_);
   const Time heard_at = now - port_.observed_silence(active_->owner());
   if (heard_at <= last_hold_from_ || heard_at > last_hold_until_ + kHeartbeat) return usual;
-  return std::clamp(bfd_silence_ / 3 * 2 - (heard_at - last_hold_from_), kDoubtAfter + kHeartbeat, usual);
+  return std::clamp(hosts_bfd_silence_ / 3 * 2 - (heard_at - last_hold_from_), kDoubtAfter + kHeartbeat,
+                    usual);
 }
 
 Time GateFsm::poll(Time now, bool can_hold) {
   if (handover_) last_hold_until_ = now;
   if (active_ && active_->try_to_promote(
                      now, {patience_with_owner(now), inheritance_.expires_at, inheritance_.high_water_mark,
-                           attempt_, promote_after_loss(bfd_silence_)})) {
+                           attempt_, promote_after_loss(hosts_bfd_silence_)})) {
     last_failover_ = active_->outage(now);
     raise_revision(now, active_->noted());
     handover_.reset();

@@ -58,7 +58,9 @@ class GateFsm {
   void await_table(bool awaits) { awaits_table_ = awaits; }
 
   // The silence that the customer's fastest BFD session allows.
-  void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
+  void set_bfd_silence(Duration silence) { bfd_silence_ = hosts_bfd_silence_ = silence; }
+  // The same, for a host's silence. It has no end while the gate runs the sessions (rule 13).
+  void set_hosts_bfd_silence(Duration silence) { hosts_bfd_silence_ = silence; }
   // Of the config that this node runs.
   void set_revision(Revision revision) { own_revision_ = revision; }
   void set_admission(uint64_t digest) { admission_ = digest; }
@@ -170,11 +172,6 @@ class GateFsm {
     return active_ ? notices_.leaderless() : std::vector<Incarnation>();
   }
 
-  // What the customer's BFD allows a handover, if the latest one was called off for taking longer.
-  [[nodiscard]] std::optional<Duration> missed_bfd_limit() const {
-    return retries_.is_cut_short_by_bfd ? std::optional(longest_handover(bfd_silence_)) : std::nullopt;
-  }
-
  private:
   // A request to leave the active term. Its sender repeats it for as long as it holds.
   struct Request {
@@ -187,7 +184,6 @@ class GateFsm {
   struct Retries {
     int failures = 0;
     Time not_before{};
-    bool is_cut_short_by_bfd = false;  // the latest
   };
 
   // What the gate whose standby this is has last said of its paths.
@@ -288,6 +284,7 @@ class GateFsm {
   bool awaits_expiry_ = false;  // it runs a term, and may not yet promote (rule 4)
 
   Duration bfd_silence_ = Duration::max();
+  Duration hosts_bfd_silence_ = Duration::max();
   Time last_hold_from_{};  // of the latest handover, ended or not
   Time last_hold_until_{};
   bool keeps_pledge_ = false;

@@ -139,7 +139,7 @@ void GateFsm::begin_handover(Time now) {
   const Duration limit =
       mends_path ? promote_after(bfd_silence_)
                  : std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)),
-                            longest_handover(bfd_silence_));
+                            longest_handover(hosts_bfd_silence_));
   // The owner may have no leader either.
   if (request_->signal.next >= latest_->members.end())
     port_.send(active_->owner(), Notice{active_->epoch(), request_->signal.next, next_owner()});
@@ -152,9 +152,7 @@ void GateFsm::begin_handover(Time now) {
 void GateFsm::call_off(Time now) {
   // The customer runs for a good deal longer than it was held before it is held again.
   const Duration held = now - handover_->began_at();
-  const Duration allowed = longest_handover(bfd_silence_);
-  retries_ = {retries_.failures + 1, now + std::max(4 * held, kRepeat),
-              allowed < kLongestHandover && held >= allowed};
+  retries_ = {retries_.failures + 1, now + std::max(4 * held, kRepeat)};
   handover_.reset();
   active_->call_off(now, attempt_);
   enter(State::active);

@@ -51,7 +51,8 @@ inline constexpr Duration kUnfitGateWait = kStaleGateWait;
 // failover.
 inline constexpr Duration kShortestBfdSilence = 150ms;
 
-// For a customer whose BFD allows that much silence, a promotion comes sooner than kDownAfter if it must.
+// For a customer whose BFD allows that much silence, a promotion comes sooner than kDownAfter if it must. It
+// need not while the gate runs BFD (rule 13), and the same goes for loss and handovers below.
 constexpr Duration promote_after(Duration bfd_silence) {
   return std::min(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, kDownAfter);
 }
@@ -149,8 +150,8 @@ inline constexpr Duration kWantedFor = 4 * kRepeat;
 inline constexpr Duration kHandoverLimit = 25ms;
 inline constexpr Duration kLongestHandover = 400ms;
 
-// The owner sends no BFD packets during a handover. Unlike a promotion, a handover can wait for a better
-// time.
+// An owner that runs BFD sends no packets during a handover. Unlike a promotion, a handover can wait for a
+// better time.
 constexpr Duration longest_handover(Duration bfd_silence) {
   return std::min(bfd_silence / 3 * 2, kLongestHandover);
 }

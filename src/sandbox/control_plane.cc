@@ -48,6 +48,24 @@ forwarding::BgpStanding standing_of(const bgp::Session& session) {
   return standing;
 }
 
+forwarding::BgpStanding standing_with(const ControlPlane& plane, const routing::Adjacency& neighbour) {
+  const bgp::Session* session = plane.session_with(neighbour);
+  return session != nullptr ? standing_of(*session) : forwarding::BgpStanding{};
+}
+
+struct View final : forwarding::LinkView {
+  explicit View(const ControlPlane& control) : plane(control) {}
+
+  [[nodiscard]] forwarding::BgpStanding bgp_with(const routing::Adjacency& neighbour) const override {
+    return standing_with(plane, neighbour);
+  }
+  [[nodiscard]] std::optional<routing::Adjacency> first_hop_to(const IpAddress& peer) const override {
+    return plane.table().first_hop_to(peer);
+  }
+
+  const ControlPlane& plane;
+};
+
 }  // namespace
 
 // The work of one input. It joins the layers, and digests each frame once its sender has filled it: at the
@@ -95,6 +113,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(const input::InheritNeighbours& inherited) { links_.inherit(now_, inherited.neighbours); }
+
+  void on(const forwarding::BfdWord& word) { links_.on_gates_word(now_, word, *this); }
 
   void on(const input::Configure& change) {
     const auto former_interfaces = links_.interfaces();
@@ -292,10 +312,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   [[nodiscard]] forwarding::BgpStanding bgp_with(const routing::Adjacency& neighbour) const override {
-    const bgp::Session* session = plane_.border_
-                                      ? plane_.border_->session_with(neighbour.address.v4())
-                                      : speaker_.session_with({neighbour.circuit, neighbour.address});
-    return session != nullptr ? standing_of(*session) : forwarding::BgpStanding{};
+    return standing_with(plane_, neighbour);
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override {
@@ -384,13 +401,21 @@ uint32_t ControlPlane::apply(Time time, const Input& input, Output out, routing:
   // Nobody tells a sandbox that its host has stalled, but its timers show it, and in every copy alike.
   if (time - progress_.time > kUsualLateness) {
     const Duration late = time - std::clamp(next_deadline(), progress_.time, time);
-    if (late > kUsualLateness && late >= (links_.has_bfd() ? tolerated_silence(*config_) : kHoldSilence))
+    const bool sends_bfd = links_.has_bfd() && !links_.is_bfd_at_gate();
+    if (late > kUsualLateness && late >= (sends_bfd ? tolerated_silence(*config_) : kHoldSilence))
       (border_ ? border_->history() : speaker_.history()).note_interruption(time);
   }
   progress_ = {progress_.inputs + 1, time};
   table_.set_time(time);
   return Step(*this, time, out, validator).run(input);
 }
+
+const bgp::Session* ControlPlane::session_with(const routing::Adjacency& neighbour) const {
+  return border_ ? border_->session_with(neighbour.address.v4())
+                 : speaker_.session_with({neighbour.circuit, neighbour.address});
+}
+
+std::vector<fib::BfdEntry> ControlPlane::bfd_entries() const { return links_.bfd_entries(View(*this)); }
 
 const bgp::ClearResult* ControlPlane::result_of(const bgp::Clear& clear) const {
   const auto found = std::ranges::find(recent_clears_, clear.request, &bgp::ClearResult::request);

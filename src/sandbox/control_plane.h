@@ -42,6 +42,9 @@ class ControlPlane {
 
   // Null unless it is one of the latest that were carried out.
   [[nodiscard]] const bgp::ClearResult* result_of(const bgp::Clear& clear) const;
+
+  [[nodiscard]] const bgp::Session* session_with(const routing::Adjacency& neighbour) const;
+  [[nodiscard]] std::vector<fib::BfdEntry> bfd_entries() const;
   [[nodiscard]] const bgp::SessionHistory& history() const {
     return border_ ? border_->history() : speaker_.history();
   }

@@ -10,6 +10,7 @@
 #include "bgp/told_peers.h"
 #include "config/packed.h"
 #include "fib/update.h"
+#include "forwarding/bfd_word.h"
 #include "forwarding/waiting_packet.h"
 #include "wire/frame.h"
 
@@ -93,9 +94,9 @@ struct InheritNeighbours {
 
 }  // namespace input
 
-using Input =
-    std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
-                 input::Resume, input::Announce, input::ShutDown, input::HostMemory, input::EndHold,
-                 input::DoubtGateway, input::PassOn, bgp::Clear, input::InheritNeighbours>;
+using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
+                           input::Restart, input::Resume, input::Announce, input::ShutDown, input::HostMemory,
+                           input::EndHold, input::DoubtGateway, input::PassOn, bgp::Clear,
+                           input::InheritNeighbours, forwarding::BfdWord>;
 
 }  // namespace perch::sandbox

@@ -238,6 +238,14 @@ void Sandbox::inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbour
     state_->journal_and_apply(now, input::InheritNeighbours{std::move(neighbours)}, out);
 }
 
+void Sandbox::on_bfd_word(Time now, forwarding::BfdWord word, Output out) {
+  state_->journal_and_apply(now, std::move(word), out);
+}
+
+const forwarding::Links& Sandbox::links() const { return state_->control.links(); }
+
+std::vector<fib::BfdEntry> Sandbox::bfd_entries() const { return state_->control.bfd_entries(); }
+
 void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
   if (state_->control.links().relies_on_gateway(gateway))
     state_->journal_and_apply(now, input::DoubtGateway{gateway}, out);

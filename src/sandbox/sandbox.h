@@ -19,6 +19,7 @@
 #include "bgp/session_states.h"
 #include "bgp/told_peers.h"
 #include "config/packed.h"
+#include "forwarding/bfd_word.h"
 #include "forwarding/drop.h"
 #include "forwarding/exit.h"
 #include "forwarding/fib_source.h"
@@ -122,6 +123,11 @@ class Sandbox {
 
   // The gate no longer hears that gateway of the core. Flows take the others until it answers us.
   void doubt_gateway(Time now, Ipv4Address gateway, Output out);
+
+  // For BFD at the gate; see host/publishing/bfd_publisher.h.
+  void on_bfd_word(Time now, forwarding::BfdWord word, Output out);
+  [[nodiscard]] std::vector<fib::BfdEntry> bfd_entries() const;
+  [[nodiscard]] const forwarding::Links& links() const;
 
   // Drops all TCP state without a word and opens the sessions anew, keeping the routes as stale. `outage` is
   // how long ago the last owner was known to work, or nothing for a customer that has never had one.

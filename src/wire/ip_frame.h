@@ -11,6 +11,8 @@ struct Hop {
   Port port;
   MacAddress from;
   MacAddress to;
+
+  bool operator==(const Hop&) const = default;
 };
 
 // Writes the Ethernet header and returns the room for the payload.

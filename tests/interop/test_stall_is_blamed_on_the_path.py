@@ -12,8 +12,8 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize("who, blame", [("hosts", "perch"), ("router", "path")],
-                         ids=["hosts_stall", "control_router_stalls"])
+@pytest.mark.parametrize("who, blame", [("gates", "perch"), ("router", "path")],
+                         ids=["gates_stall", "control_router_stalls"])
 def test_a_reset_is_put_down_to_who_fell_silent(world, who, blame):
     with closing(Backbone(world, Bird)) as backbone:
         site = backbone.site
@@ -22,7 +22,7 @@ def test_a_reset_is_put_down_to_who_fell_silent(world, who, blame):
         eventually(lambda: site.peers("acme")["10.0.1.2"]["bfd"]["state"] == "up")
         eventually(lambda: site.customer("acme")["protected"])
         time.sleep(5)
-        stalled = [site.processes[name] for name in site.names("host")] if who == "hosts" else link.router.processes
+        stalled = [site.processes[name] for name in site.names("io")] if who == "gates" else link.router.processes
         for number, wait_s in (signal.SIGSTOP, 1.5), (signal.SIGCONT, 3):
             for process in stalled:
                 process.signal(number)
@@ -34,7 +34,6 @@ def test_a_reset_is_put_down_to_who_fell_silent(world, who, blame):
 
 
 @pytest.mark.parametrize("bfd", [{"bfd": {}, "session": {"bfd": True}}, {}], ids=["with_bfd", "control_without"])
-@pytest.mark.known_bug("PF4", "the session was reset")
 def test_a_short_stall_of_all_hosts_resets_no_session(world, bfd):
     with closing(Backbone(world, Bird)) as backbone:
         site = backbone.site

@@ -106,11 +106,10 @@ class HardDrains {
     damage_.spoil_link(party, *other, Damage::Way::cut);
   }
 
-  // Only a lack of sound links, or BFD that allows no handover, can be in the way here.
+  // Only a lack of sound links can be in the way here.
   bool is_rightly_blocked(const Machine& node, const Json& drain) {
     const Json blocked = drain.value("blocked", Json::array());
     const auto is_stuck = [&](const Json& one) {
-      if (hardships_.fast_bfd && one.value("reason", "").find("BFD") != std::string::npos) return true;
       const Json customer = stage_.get("customers/" + one.value("customer", ""));
       return customer.contains("owner") && customer["owner"].is_string() &&
              !damage_.reaches_its_kind(stage_.machine(customer["owner"]), node);

@@ -86,6 +86,11 @@ const fib::VrfRecord* Kernel::find_vrf(MacAddress customer) const {
   return core == 0 ? nullptr : &own_view_.at<fib::VrfRecord>(own_view_.at<fib::CircuitRecord>(core).vrf);
 }
 
+bool Kernel::has_lease(Time now, MacAddress customer) const {
+  const fib::VrfRecord* vrf = find_vrf(customer);
+  return vrf != nullptr && fib::has_lease(own_view_, *vrf, now.time_since_epoch().count());
+}
+
 bool Kernel::may_forward(Time now, MacAddress customer) const {
   const fib::VrfRecord* vrf = find_vrf(customer);
   return vrf != nullptr &&

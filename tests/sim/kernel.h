@@ -31,6 +31,7 @@ class Kernel {
   // Of the customer with that MAC address. In the kernel or in user space.
   [[nodiscard]] bool has_table(MacAddress customer) const { return find_vrf(customer) != nullptr; }
   [[nodiscard]] bool may_forward(Time now, MacAddress customer) const;
+  [[nodiscard]] bool has_lease(Time now, MacAddress customer) const;
 
  private:
   [[nodiscard]] const fib::VrfRecord* find_vrf(MacAddress customer) const;

@@ -57,7 +57,8 @@ INSTANTIATE_TEST_SUITE_P(InAnySeat, StarvedMember, testing::Values("gate", "owne
 using StarvedAlone = StarvedMember;
 
 TEST_P(StarvedAlone, IsNotReplaced) {
-  const KnownBug bug("Z62", "epoch");
+  std::optional<KnownBug> bug;
+  if (std::string_view(GetParam()) == "gate") bug.emplace("Z62", "epoch");
   start_customers();
   const Json epoch = get(customer).at("epoch");
   starve_for(holder_of(GetParam()), 700ms);

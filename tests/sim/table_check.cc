@@ -54,17 +54,38 @@ void TableCheck::on_activity(const Machine& gate, bool is_reading) {
   for (auto& [id, customer] : customers_) {
     for (const auto& [address, machine] : machines_) {
       if (forwards(*machine, customer)) check_forwarder(*machine, id, customer);
+      Gate& known = at(customer, *machine);
+      if (const auto sent = std::exchange(known.own_bfd, std::nullopt);
+          sent && (sent->first > known.term || sent->second > known.fenced_at))
+        complain_(fmt::format("customer {}: {} sent BFD after its term", raw(id), machine->name()));
     }
   }
 }
 
 void TableCheck::check_forwarder(const Machine& gate, CustomerId id, Customer& customer) {
   const Gate& known = at(customer, gate);
-  const Time now = gate.true_time();
   check_that_alone(gate, id, customer);
   if (known.term < customer.term)
     complain(gate, id, fmt::format("after another gate had started term {}", raw(customer.term)));
-  if (now >= known.fenced_at) complain(gate, id, "after it had left its term");
+  if (gate.true_time() >= known.fenced_at) complain(gate, id, "after it had left its term");
+  check_deadline(gate, id, known);
+}
+
+// Its term is checked with the next round, in on_activity().
+void TableCheck::check_bfd_sender(const Machine& gate, CustomerId id, Customer& customer) {
+  Gate& known = at(customer, gate);
+  known.own_bfd = {customer.term, gate.true_time()};
+  for (const auto& [address, other] : machines_) {
+    if (other != &gate && other->kernel() != nullptr &&
+        other->kernel()->has_lease(other->clock(), *customer.mac))
+      complain_(
+          fmt::format("customer {}: {} sent BFD while {} had a lease", raw(id), gate.name(), other->name()));
+  }
+  check_deadline(gate, id, known);
+}
+
+void TableCheck::check_deadline(const Machine& gate, CustomerId id, const Gate& known) {
+  const Time now = gate.true_time();
   const auto heard = heard_at_.find({&gate, known.owner});
   if (heard != heard_at_.end() && now - heard->second > kRoutesDeadline)
     complain(gate, id, "after the routes' deadline");
@@ -80,6 +101,13 @@ void TableCheck::check_that_alone(const Machine& gate, CustomerId id, const Cust
 void TableCheck::on_received(const Machine& gate, Incarnation from, const wire::Record& record) {
   if (record.header.kind != wire::RecordKind::table) return;
   const auto message = load<fib::Message>(record.payload).value();
+  const auto* bfd = std::get_if<fib::BfdMessage>(&message.body);
+  if (const auto* changes = bfd != nullptr ? std::get_if<fib::BfdChanges>(&bfd->body) : nullptr) {
+    std::vector<wire::BfdPacket>& packets = at(customers_[record.header.customer], gate).published_bfd;
+    for (const fib::BfdEntry& entry : changes->sessions) {
+      if (std::ranges::count(packets, entry.said) == 0) packets.push_back(entry.said);
+    }
+  }
   const auto* chunk = std::get_if<fib::Chunk>(&message.body);
   if (chunk == nullptr) return;
   Customer& customer = customers_[record.header.customer];
@@ -127,14 +155,30 @@ bool TableCheck::may_give_grace(const Machine& gate, Customer& customer) {
   return forwards(gate, customer);
 }
 
+bool TableCheck::may_run_bfd(const Machine& gate, Customer& customer, wire::BfdPacket packet) {
+  const auto is_as_published = [&](wire::BfdPacket said) {
+    if (packet.final) said = wire::as_final(said);
+    if (packet.multiplier * (packet.desired_tx_us * 1us) <= 3s)
+      said.multiplier = std::max(said.multiplier, packet.multiplier);
+    return said == packet;
+  };
+  return gate.kernel() != nullptr && gate.kernel()->has_lease(gate.clock(), *customer.mac) &&
+         std::ranges::any_of(at(customer, gate).published_bfd, is_as_published);
+}
+
 bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
   const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
-  if (packet && is_bfd_grace(*packet)) {
+  if (const auto bfd = packet ? wire::parse_bfd(*packet) : std::nullopt) {
     for (auto& [id, customer] : customers_) {
-      if (customer.mac != ethernet->source || !may_give_grace(gate, customer)) continue;
+      if (customer.mac != ethernet->source) continue;
+      if (may_run_bfd(gate, customer, *bfd)) {
+        check_bfd_sender(gate, id, customer);
+        return true;
+      }
+      if (!is_bfd_grace(*packet) || !may_give_grace(gate, customer)) continue;
       check_forwarder(gate, id, customer);
       return true;
     }

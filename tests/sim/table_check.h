@@ -7,12 +7,14 @@
 //   - Nothing after a fence: a gate that has said that it left its term forwards no longer than it said.
 //   - Never behind the peers: no route reaches a table in use after a segment of its position has left.
 //   - Nothing after the deadline: no node forwards 120 s after it last heard the owner.
-//   - A gate repeats a host's BFD packets only for 3 s, and only with a lease.
+//   - A gate sends BFD packets only with a lease, and only those that a host has published to it, or has sent
+//     through it in the last 3 s.
 
 #include <map>
 
 #include "machine.h"
 #include "ownership/signals.h"
+#include "wire/bfd.h"
 #include "wire/fabric.h"
 
 namespace perch::sim {
@@ -45,6 +47,9 @@ class TableCheck {
     Position received;         // the latest up to which it was sent the table
     Incarnation bfd_sender{};  // of the latest BFD packet that it has let out
     Time bfd_sent_at{};
+    std::vector<wire::BfdPacket> published_bfd{};
+    // When it has sent one of those in this round, and the latest term of any gate then.
+    std::optional<std::pair<Epoch, Time>> own_bfd{};
   };
 
   struct Customer {
@@ -57,7 +62,10 @@ class TableCheck {
   static Gate& at(Customer& customer, const Machine& gate);
   [[nodiscard]] static bool forwards(const Machine& gate, const Customer& customer);
   void check_forwarder(const Machine& gate, CustomerId id, Customer& customer);
+  void check_deadline(const Machine& gate, CustomerId id, const Gate& known);
   [[nodiscard]] bool may_give_grace(const Machine& gate, Customer& customer);
+  [[nodiscard]] bool may_run_bfd(const Machine& gate, Customer& customer, wire::BfdPacket packet);
+  void check_bfd_sender(const Machine& gate, CustomerId id, Customer& customer);
   void check_that_alone(const Machine& gate, CustomerId id, const Customer& customer);
   void complain(const Machine& gate, CustomerId id, std::string_view when);
 

@@ -25,19 +25,6 @@ std::optional<std::string> obstacle_to_moves(const Customer& customer) {
   return obstacle;
 }
 
-// Unless a copy is under way, whose target is yet to be tried.
-std::optional<std::string> obstacle_of_bfd(const Customer& customer, const Node& node, Time now) {
-  const auto is_here = [&](Seat seat) {
-    return customer.seated(seat) && *customer.seated(seat) == node.process();
-  };
-  const auto is_copying = [&](const auto& entry) {
-    return entry.first != Seat::gate && !customer.in_step(entry.second.to);
-  };
-  if (std::ranges::none_of(kSeats, is_here) || std::ranges::any_of(customer.moves, is_copying))
-    return std::nullopt;
-  return customer.failed_targets.obstacle_of_bfd(now);
-}
-
 // Nothing can be moved without orders to the gate or the owner.
 std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
   const Process* member = member_beyond_relief(customer, fleet, now);
@@ -101,12 +88,7 @@ bool has_lost_a_path(const Node& drained, const Customer& customer, const Fleet&
 std::optional<std::string> overdue_wait(const Customer& customer, const Fleet& fleet, Duration waited) {
   if (waited < 1min + (customer.footprint() >> 20) * 1s) return std::nullopt;
   if (!is_served(customer, fleet)) return "it is not being served";
-  if (customer.pending()) {
-    // A term that moves nobody takes a handover too, but has no target to count its failures against.
-    const proto::GateReport* report = customer.gate_report(customer.running()->gate);
-    if (!report || report->missed_bfd_limit_us() == 0) return "its next term does not start";
-    return "its next term does not start, as the handover takes longer than its BFD timers allow";
-  }
+  if (customer.pending()) return "its next term does not start";
   if (awaits_standby(customer, fleet)) return "it waits for a standby";
   if (has_shadow_in_step(customer, fleet)) return std::nullopt;
   return fmt::format("it has no shadow that keeps up with {}", customer.serving()->node);
@@ -474,8 +456,6 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     } else if (auto obstacle = obstacle_to_moves(customer)) {
       progress.blocked.push_back({customer.name(), *std::move(obstacle)});
       is_any_copy_held_up = true;
-    } else if (auto bfd = obstacle_of_bfd(customer, node, cell_.now())) {
-      progress.blocked.push_back({customer.name(), *std::move(bfd)});
     } else if (auto unreached = obstacle_to_orders(customer, cell_.fleet, cell_.now())) {
       progress.blocked.push_back({customer.name(), *std::move(unreached)});
     } else if (auto wait = overdue_wait(customer, cell_.fleet, waited(node, id))) {

@@ -169,12 +169,8 @@ void repair(Cell& cell, Customer& customer, const Repair& needed) {
   for (const Seat seat : kSeats) {
     if (!is_handing_over(customer, seat)) continue;
     const std::string target = customer.move(seat)->to.node;
-    const auto* report = customer.running() ? customer.gate_report(customer.running()->gate) : nullptr;
-    const Duration bfd_limit = (report != nullptr ? report->missed_bfd_limit_us() : 0) * 1us;
-    fail_move(
-        cell, customer, seat,
-        bfd_limit == 0us ? "its term was superseded" : "no handover ended in the time that its BFD allows");
-    customer.failed_targets.add(cell.now(), target, FailedTargets::Kind::handover, bfd_limit);
+    fail_move(cell, customer, seat, "its term was superseded");
+    customer.failed_targets.add(cell.now(), target, FailedTargets::Kind::handover);
     if (customer.record.move_to == target) customer.record.move_to.clear();
   }
   const bool first = !customer.latest();

@@ -18,8 +18,7 @@ class FailedTargets {
   // its copy is worth a second try.
   enum class Kind : uint8_t { handover = 1, copy = 2 };
 
-  // `bfd_limit` is what the customer's BFD allowed a handover, if that is what ended it.
-  void add(Time now, const std::string& node, Kind kind, Duration bfd_limit = {});
+  void add(Time now, const std::string& node, Kind kind);
   void forget(const std::string& node) { failures_.erase(node); }
   void forget_old(Time now);
   [[nodiscard]] bool empty() const { return failures_.empty(); }
@@ -30,17 +29,12 @@ class FailedTargets {
   // Why a move to the node is not expected to end, if it is not.
   [[nodiscard]] std::optional<std::string> obstacle(const std::string& node) const;
 
-  // The customer's BFD has been ending its handovers for a minute. To return to its old members takes a
-  // handover too, so it may be long before any one node has had its turns.
-  [[nodiscard]] std::optional<std::string> obstacle_of_bfd(Time now) const;
-
  private:
   struct Failures {
     Time first_at{};
     Time last_at{};
     int weight = 0;
     Kind last_kind{};
-    Duration bfd_limit{};
   };
 
   std::map<std::string, Failures> failures_;

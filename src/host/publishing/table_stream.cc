@@ -78,7 +78,8 @@ void TableStream::offer(Time now, const TableSource& source) {
   state_ = State::offered;
   awaits_copy_ = false;
   publisher_.reset();
-  window_.offer(now, {source.entries.table.prefixes(), /*takes_lookups=*/true});
+  window_.offer(now,
+                {source.entries.table.prefixes(), /*takes_lookups=*/true, source.entries.links.has_bfd()});
 }
 
 // A sandbox that has restarted overlays the table that its gate forwards by, and any other that is as recent.

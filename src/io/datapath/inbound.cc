@@ -227,12 +227,18 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (customer.bypass && !is_multicast(frame)) [[unlikely]]
     end_bypass(customer, frame.port);
   if (*plane == Plane::control) {
-    if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
-    if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
+    const bool is_taken = bfd_.take(now, customer, frame);
+    if (!is_taken && !admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
+    if (!circuit.is_core && !is_taken) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
     if (!is_multicast(frame)) {
       reachability_.note_unicast(now, frame);
       if (customer.untested_ports.erase(frame.port) != 0 && customer.untested_ports.empty())
         unheeded_.push_back(customer.id);
+    }
+    if (is_taken) {
+      ++admitted_;
+      ++control_over_data_;
+      return;
     }
     dispatcher_.answer_for_absent_owner(now, customer, circuit, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
@@ -286,6 +292,7 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
   const absl::Cleanup remind = [&] {
     if (reminds) remind_switch(now, customer, *circuit, frame.port.via, /*draws_answer=*/!circuit->is_core);
   };
+  if (*plane == Plane::control && bfd_.take(now, customer, frame)) return;
   // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
   const bool is_for_earlier_turn =
       term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);

@@ -14,6 +14,7 @@
 // A switch that goes on sending to the old gate alone has missed the sandbox's announcements. The new gate
 // has it told again, and the old gate relays for as long as it takes; see inbound_learning.cc.
 
+#include "io/bfd/bfd_engine.h"
 #include "io/datapath/classifier.h"
 #include "io/datapath/dispatcher.h"
 #include "io/handover/duplicate_filter.h"
@@ -25,11 +26,12 @@ namespace perch::io {
 class Inbound {
  public:
   Inbound(node::Fabric& fabric, const Classifier& classifier, Dispatcher& dispatcher,
-          Reachability& reachability, Drops& drops)
+          Reachability& reachability, BfdEngine& bfd, Drops& drops)
       : fabric_(fabric),
         classifier_(classifier),
         dispatcher_(dispatcher),
         reachability_(reachability),
+        bfd_(bfd),
         drops_(drops) {}
 
   // The datagram's bytes must last until finish_group().
@@ -108,6 +110,7 @@ class Inbound {
   const Classifier& classifier_;
   Dispatcher& dispatcher_;
   Reachability& reachability_;
+  BfdEngine& bfd_;
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
   size_t arrived_ = 0;

@@ -62,7 +62,11 @@ void send(Time now, Egress& egress, ForwardingState& customer, const Circuit& ci
     customer.capture->add(now, Capture::Direction::out, {{circuit.vni, its_switch.address}, frame});
   egress.note_check(now);
   egress.add_frame(circuit.framing, its_switch, circuit.vni, frame.size(), outer_traffic_class(frame),
-                   [&](MutableBytes room) { std::ranges::copy(frame, room.begin()); });
+                   [&](MutableBytes room) {
+                     std::ranges::copy(frame, room.begin());
+                     // With one source port, a customer's BFD packets pass through the kernel as one run.
+                     if (circuit.framing == config::Framing::plain) egress.set_flow(raw(customer.id));
+                   });
 }
 
 // The address in the neighbour's subnet is the one that has the most leading bits in common with it.

@@ -81,8 +81,10 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (in.empty()) return;
   const Bytes frame = in.rest();
   if (header.kind == wire::RecordKind::frame &&
-      customer.sessions.note_sent(customer.attachment, {header.port, frame}))
+      customer.sessions.note_sent(customer.attachment, {header.port, frame})) {
     customer.bfd_grace.note_sent(now, {header.port, frame});
+    bfd_.on_owners_packet(customer, header.epoch, {header.port, frame});
+  }
   if (wire::is_segment(header.kind)) Dispatcher::note_segment_sent(now, customer, frame);
   if (wire::is_segment(header.kind) && customer.attachment.is_border())
     customer.sessions.note_border_segment({header.port, frame});

@@ -5,6 +5,7 @@
 //
 // Records go in groups, so that they wait for memory together.
 
+#include "io/bfd/bfd_engine.h"
 #include "io/datapath/broadcasts.h"
 #include "io/datapath/dispatcher.h"
 #include "io/datapath/egress.h"
@@ -15,8 +16,8 @@ class Outbound {
  public:
   static constexpr size_t kGroup = 32;
 
-  Outbound(Egress& egress, Dispatcher& dispatcher, Drops& drops)
-      : egress_(egress), dispatcher_(dispatcher), drops_(drops) {}
+  Outbound(Egress& egress, Dispatcher& dispatcher, BfdEngine& bfd, Drops& drops)
+      : egress_(egress), dispatcher_(dispatcher), bfd_(bfd), drops_(drops) {}
 
   // A host's record, and whose it is. The circuit is found here.
   struct Leaver {
@@ -48,6 +49,7 @@ class Outbound {
   Egress& egress_;
   Broadcasts broadcasts_;
   Dispatcher& dispatcher_;
+  BfdEngine& bfd_;
   Drops& drops_;
 };
 

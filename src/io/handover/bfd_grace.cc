@@ -43,9 +43,8 @@ Time BfdGrace::poll(Time now, absl::FunctionRef<void(const wire::Frame&)> send) 
     wire::BfdPacket control = session.control;
     // The router may have asked for a longer interval than the one that we offer.
     const Duration interval = std::max<Duration>({control.desired_tx_us * 1us, session.gap, 1ms});
-    const int64_t multiplier = std::min<int64_t>(kLength / interval, UINT8_MAX);
-    if (multiplier < control.multiplier || now >= session.sent_at + kLength) continue;
-    control.multiplier = static_cast<uint8_t>(multiplier);
+    if (interval * control.multiplier > kLength || now >= session.sent_at + kLength) continue;
+    control.multiplier = multiplier_for(interval, control.multiplier);
     wire::add_bfd_frame(frames, session.hop, session.source, session.destination, control, session.port);
   }
   frames.for_each(send);

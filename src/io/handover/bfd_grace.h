@@ -20,6 +20,12 @@ class BfdGrace {
  public:
   static constexpr Duration kLength = 3s;
 
+  static uint8_t multiplier_for(Duration interval, uint8_t usual) {
+    return static_cast<uint8_t>(std::clamp<int64_t>(kLength / interval, usual, UINT8_MAX));
+  }
+
+  // The rest is for an owner of release 0.2.1, which runs BFD itself; otherwise see io/bfd/bfd_engine.h.
+
   // For each BFD packet of the owner's.
   void note_sent(Time now, const wire::Frame& frame);
 

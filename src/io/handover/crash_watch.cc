@@ -1,6 +1,5 @@
 #include "io/handover/crash_watch.h"
 
-#include "config/bfd_timers.h"
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -19,10 +18,11 @@ bool allows(uint32_t hold_s) { return hold_s * 2s >= 3 * kSilence; }
 
 void CrashWatch::configure(const config::Router& config) {
   const config::Customer& customer = config.customer;
-  can_wait_ = config::bfd_silence(config) >= kSilence &&
-              allows(customer.vpn.hold_s != 0 ? customer.vpn.hold_s : config.site.hold_s) &&
+  can_wait_ = allows(customer.vpn.hold_s != 0 ? customer.vpn.hold_s : config.site.hold_s) &&
               std::ranges::all_of(customer.neighbours, allows, &config::Neighbour::hold_s);
 }
+
+void CrashWatch::set_bfd_silence(Duration silence) { has_hasty_bfd_ = silence < kSilence; }
 
 void CrashWatch::set_short_hold(uint32_t hold_s) { has_hasty_peer_ = hold_s != 0 && !allows(hold_s); }
 
@@ -32,11 +32,11 @@ void CrashWatch::on_last_words(Time now, Incarnation host, bool conceal) {
   const bool was_stuck = stuck_ && stuck_->host == host;
   const Time until =
       was_stuck ? std::max(stuck_->wait_until, now + ownership::kReportInterval) : now + kTimeForOthers;
-  if (crashed_.try_emplace(host, until).second && conceal && can_wait_ && !has_hasty_peer_) concealed_ = host;
+  if (crashed_.try_emplace(host, until).second && conceal && can_wait()) concealed_ = host;
 }
 
 void CrashWatch::on_stuck(Time now, Incarnation host) {
-  if (!can_wait_ || has_hasty_peer_) return;
+  if (!can_wait()) return;
   if (!stuck_ || stuck_->host != host) stuck_ = {.host = host, .wait_until = now + kTimeForOthers};
   stuck_->lapses_at = now + ownership::kDownAfter;
 }

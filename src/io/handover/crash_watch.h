@@ -25,7 +25,8 @@ class CrashWatch final : public ownership::Peers {
 
   // A customer whose sessions would not outlive the wait is spared it, as it may be blamed by mistake.
   void configure(const config::Router& config);
-  void set_short_hold(uint32_t hold_s);  // that a peer has negotiated; zero if none has
+  void set_bfd_silence(Duration silence);  // for which the customer can do without an owner
+  void set_short_hold(uint32_t hold_s);    // that a peer has negotiated; zero if none has
 
   // Only the first from each process counts.
   void on_last_words(Time now, Incarnation host, bool conceal);
@@ -75,6 +76,8 @@ class CrashWatch final : public ownership::Peers {
     Time lapses_at;
   };
 
+  [[nodiscard]] bool can_wait() const { return can_wait_ && !has_hasty_peer_ && !has_hasty_bfd_; }
+
   ownership::Peers& real_;
   std::map<Incarnation, Time> crashed_;  // and until when that is news
   std::optional<Incarnation> concealed_;
@@ -83,6 +86,7 @@ class CrashWatch final : public ownership::Peers {
   bool hangs_a_host_ = false;
   bool can_wait_ = false;  // by the config
   bool has_hasty_peer_ = false;
+  bool has_hasty_bfd_ = false;
 };
 
 }  // namespace perch::io

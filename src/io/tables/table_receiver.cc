@@ -94,12 +94,16 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
     return;
   std::optional<fib::Message> message = load<fib::Message>(record.payload);
   if (!message) return drops_.count(Drop::malformed);
+  if (const auto* of_bfd = std::get_if<fib::BfdMessage>(&message->body))
+    return of_bfd->epoch == epoch ? bfd_.on_message(now, from, customer, *of_bfd)
+                                  : drops_.count(Drop::malformed);
   const std::optional<Stream>& stream = customer.table.stream;
   const auto order = stream ? std::pair(epoch, message->stream) <=> std::pair(stream->epoch, stream->number)
                             : std::strong_ordering::greater;
   const auto* offer = std::get_if<fib::Offer>(&message->body);
   if (offer != nullptr && std::is_gt(order)) {
     on_offer(now, customer, {from.peer(), epoch, message->stream}, *offer);
+    bfd_.on_offer(customer, epoch, *offer);
   } else if (std::is_neq(order)) {
     return;
   }
@@ -107,12 +111,12 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
   if (stream->is_amended) {
     agenda_.wake(customer.id);
   } else if (stream->state != Stream::State::open) {
-    send(customer, fib::Reset{});
+    send(customer, fib::Reset{.ends_bfd = true});
   } else if (offer != nullptr) {
     fib::Version version = customer.table.version;
     if (!customer.table.may_be_resumed) version.complete = {};
     send(customer, fib::Answer{version, customer.vrf && customer.vrf->is_usable(), customer.table.is_overlaid,
-                               /*heeds_awaited=*/true, /*shares_last_routes=*/true});
+                               /*heeds_awaited=*/true, /*shares_last_routes=*/true, /*ends_bfd=*/true});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
   } else if (const auto* request = std::get_if<fib::LookupRequest>(&message->body)) {
@@ -357,7 +361,7 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
       std::ranges::count(customer.watches, table.stream->owner.incarnation, &node::Link::incarnation) != 0;
   // The owner is also told when it next sends a chunk. Only a node that wants a table cannot wait for that.
   if (!owes_reset || !customer.vrf) return call_at;
-  send(customer, fib::Reset{});
+  send(customer, fib::Reset{.ends_bfd = true});
   return std::min(call_at, now + ownership::kRepeatSlowly);
 }
 
@@ -372,7 +376,8 @@ bool TableReceiver::may_move_table(const Customer& customer) const {
 
 // An owner that does not reach this node must not hold up the move for ever.
 Time TableReceiver::awaited_until(Time now, const Customer& customer) {
-  const bool is_loading = state_of(customer) == proto::GateReport::TABLE_LOADING;
+  const bool is_loading = state_of(customer) == proto::GateReport::TABLE_LOADING ||
+                          (customer.bfd.is_loading() && customer.table.progress_at);
   return is_loading ? customer.table.progress_at.value_or(now) + ownership::kGateCutOff : Time{};
 }
 

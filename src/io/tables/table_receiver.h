@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "io/bfd/bfd_engine.h"
 #include "io/customer.h"
 #include "io/tables/last_routes_copier.h"
 #include "node/agenda.h"
@@ -19,8 +20,8 @@ class TableReceiver {
  public:
   // A customer whose state_of() changes is put on the agenda.
   TableReceiver(node::Fabric& fabric, runtime::Network& network, fib::Fib& fib, Drops& drops,
-                node::Agenda& agenda)
-      : fabric_(fabric), network_(network), fib_(fib), drops_(drops), agenda_(agenda) {}
+                node::Agenda& agenda, BfdEngine& bfd)
+      : fabric_(fabric), network_(network), fib_(fib), drops_(drops), agenda_(agenda), bfd_(bfd) {}
 
   void on_record(Time now, const node::Link& from, Customer& customer, const wire::Record& record);
 
@@ -64,6 +65,7 @@ class TableReceiver {
   fib::Fib& fib_;
   Drops& drops_;
   node::Agenda& agenda_;
+  BfdEngine& bfd_;
   LastRoutesCopier copier_{fabric_};
   std::deque<Customer*> queue_;
   std::vector<Customer*> unacknowledged_;

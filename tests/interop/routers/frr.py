@@ -71,11 +71,21 @@ class Frr(Router):
         self.run(f"printf 'bfd\\n profile timers\\n  receive-interval {interval}\\n  transmit-interval {interval}\\n' >{path}")
         return path
 
-    def launch(self, restarted):
+    def _start_zebra(self):
         self._run_folder = f"/run/{self.machine.name}"
         self.run(f"mkdir -p {self._run_folder}; touch {self._run_folder}/vtysh.conf; {JOIN_GROUP}")
         zebra = self._start("zebra", "/dev/null")
         eventually(lambda: self.run(f"test -S {self._run_folder}/zebra"))
+        return zebra
+
+    def run_only_bfd(self, config):
+        """Returns the process of bfdd."""
+        self._start_zebra()
+        (self.machine.folder / "bfdd.conf").write_text(config)
+        return self._start("bfdd", f"$PWD/bfdd.conf --bfdctl {self._run_folder}/bfd")
+
+    def launch(self, restarted):
+        zebra = self._start_zebra()
         return [self._start("bfdd", f"{self._bfd_config()} --bfdctl {self._run_folder}/bfd"),
                 self._start("bgpd", "$PWD/config"), zebra]
 
@@ -89,6 +99,9 @@ class Frr(Router):
 
     def ask(self, *commands):
         return self._vtysh("-d bgpd " + " ".join(f"-c '{command}'" for command in commands))
+
+    def ask_bfd(self, command):
+        return self._vtysh(f"-d bfdd -c '{command}'")
 
     def reload(self):
         self._vtysh("-f config")
