@@ -8,6 +8,7 @@
 //
 // decide() takes the steps in turn. User space takes each for a whole group of frames; see batch.h.
 
+#include "fib/bfd_path.h"
 #include "fib/fetch_ahead.h"
 #include "fib/policer.h"
 
@@ -248,8 +249,11 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
   if ((p.is_from_backbone == 0 && has_link_scope(p.is_ipv6 != 0, p.destination)) ||
-      is_for_sandbox(memory, vrf, p))
-    return Verdict::punt;
+      is_for_sandbox(memory, vrf, p)) {
+    if (p.stage != Stage::kernel || !take_bfd(memory, frame, p)) return Verdict::punt;
+    count_received(memory, p);
+    return Verdict::drop;
+  }
   if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
   return would_overtake(memory, vrf, p) ? Verdict::punt : Verdict::undecided;
 }

@@ -331,8 +331,9 @@ struct alignas(64) VrfRecord {
   u64 counting_lanes;  // see lane_bit()
   u32 has_dropped;
 
-  Ref shares;    // of lane zero
-  u32 cache_id;  // that its entries in the route cache have; zero while it may have none
+  Ref shares;        // of lane zero
+  u32 cache_id;      // that its entries in the route cache have; zero while it may have none
+  Ref bfd_sessions;  // trie of BfdRecord; see bfd_path.h
 
   // Written by all lanes.
   alignas(64) Bucket data;

@@ -13,7 +13,10 @@ std::unique_ptr<Vrf> Vrf::create(Fib& fib, const config::Router& config) {
 }
 
 Vrf::Vrf(Fib& fib, CustomerId customer)
-    : fib_(fib), circuits_(fib, customer), record_(fib.arena_.at<VrfRecord>(circuits_.vrf())) {
+    : fib_(fib),
+      circuits_(fib, customer),
+      record_(fib.arena_.at<VrfRecord>(circuits_.vrf())),
+      bfd_(fib.arena_, record_.bfd_sessions) {
   fib_.vrfs_[circuits_.vrf()] = this;
 }
 

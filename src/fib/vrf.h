@@ -6,6 +6,7 @@
 // A call that takes something away returns only once no lane can still be going by it.
 
 #include "base/result.h"
+#include "fib/bfd_records.h"
 #include "fib/circuits.h"
 #include "fib/forbidden.h"
 #include "fib/update.h"
@@ -76,6 +77,8 @@ class Vrf {
   [[nodiscard]] bool is_usable() const { return is_usable_; }
   [[nodiscard]] bool allows_kernel() const { return allows_kernel_; }
 
+  BfdRecords& bfd() { return bfd_; }
+
   // --- Reading
 
   // Calls `add` for each circuit that has counted anything since the last call, removed ones too.
@@ -113,6 +116,7 @@ class Vrf {
   Fib& fib_;
   Circuits circuits_;
   VrfRecord& record_;
+  BfdRecords bfd_;
   std::unique_ptr<Table> table_;
   std::unique_ptr<Table> next_table_;
   Lease lease_;

@@ -69,6 +69,12 @@ bool is_sound(const fib::BfdEntry& entry) {
          (!entry.hop || entry.source.family == entry.peer.family);
 }
 
+// Otherwise the sandbox may be minding the detection times itself.
+bool is_owners_list(const Customer& customer) {
+  return customer.bfd.is_complete &&
+         (customer.bfd.epoch == customer.gate.epoch() || customer.gate.epoch() == Epoch{});
+}
+
 // BFD must not stay Up while nothing forwards.
 bool may_send(Time now, const Customer& customer) {
   return customer.vrf && customer.vrf->has_lease(now) &&
@@ -161,6 +167,7 @@ void BfdEngine::on_owners_packet(Customer& customer, Epoch epoch, const wire::Fr
 
 void BfdEngine::forget(Customer& customer) {
   if (customer.bfd.is_covered || customer.bfd.is_loading()) agenda_.wake(customer.id);
+  if (customer.vrf) customer.vrf->bfd().clear();
   customers_.erase(customer.id);
   customer.bfd = {};
 }
@@ -196,10 +203,16 @@ void BfdEngine::apply(Time now, Customer& customer, Epoch epoch, const fib::BfdC
   }
   if (changes.from > list.version || changes.to < list.version) return;
   if (std::exchange(list.version, changes.to) != changes.to) {
-    for (const uint32_t discriminator : changes.removed) list.remove(discriminator);
+    for (const uint32_t discriminator : changes.removed) {
+      leave_kernel(now, customer, list.find(discriminator));
+      list.remove(discriminator);
+    }
     for (const fib::BfdEntry& entry : changes.sessions) store(now, customer, entry);
   }
   if (changes.is_latest && !std::exchange(list.is_complete, true)) {
+    for (BfdSession& session : list.all()) {
+      if (!session.is_named) leave_kernel(now, customer, &session);
+    }
     list.remove_unnamed();
     list.is_whole = true;
     agenda_.wake(customer.id);
@@ -209,6 +222,7 @@ void BfdEngine::apply(Time now, Customer& customer, Epoch epoch, const fib::BfdC
 }
 
 void BfdEngine::store(Time now, Customer& customer, const fib::BfdEntry& entry) {
+  leave_kernel(now, customer, customer.bfd.find(entry.discriminator()));
   ShortFrame sample;
   const Circuit* circuit = entry.hop ? customer.attachment.find_circuit(entry.hop->port.vni) : nullptr;
   if (!is_sound(entry)) return customer.bfd.remove(entry.discriminator());
@@ -245,6 +259,7 @@ void BfdEngine::begin(Time now, BfdSession& session) {
 void BfdEngine::end(Time now, Customer& customer, BfdSession& session, Ending how) {
   session.ending = how;
   session.ended_at = session.send_at = now;
+  if (customer.vrf) customer.vrf->bfd().remove(session.discriminator());
   if (how == Ending::timed_out) agenda_.wake(customer.id);
 }
 
@@ -255,6 +270,7 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
   if (session == nullptr || session->has_ended() || session->entry.port != arrival->port ||
       !may_come_by(customer, session->entry, frame.port.vni))
     return false;
+  read_kernel(now, customer, *session);
   wire::BfdPacket packet = arrival->packet;
   const bool has_failed = packet.state <= BfdState::down;
   if (!has_failed) packet.diagnostic = {};
@@ -269,8 +285,12 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
       hop && hop->to == arrival->mac && hop->port.vni == frame.port.vni && hop->port.via != frame.port.via;
   session->via = has_moved ? frame.port.via : Ipv4Address{};
   if (is_new || packet.poll) wake(customer, now);
-  const bool is_taken = packet == session->entry.heard && !has_moved && customer.bfd.is_complete &&
-                        (customer.bfd.epoch == customer.gate.epoch() || customer.gate.epoch() == Epoch{});
+  const bool is_taken = packet == session->entry.heard && !has_moved && is_owners_list(customer);
+  if (!is_taken || packet.poll) {
+    leave_kernel(now, customer, session);
+  } else if (customer.vrf) {
+    customer.vrf->bfd().expect(frame);
+  }
   if (is_taken) {
     ++taken_;
     customer.count_received(frame);
@@ -278,9 +298,30 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
   return is_taken;
 }
 
+// Its packet may have come before any stall since the last look.
+void BfdEngine::read_kernel(Time now, Customer& customer, BfdSession& session) {
+  const Time latest = clock(now);
+  const Duration stalled = std::exchange(session.stalled_when_read, stalled_);
+  const auto [at, packets] =
+      customer.vrf ? customer.vrf->bfd().take(session.discriminator()) : fib::BfdRecords::Heard{};
+  if (packets == 0) return;
+  taken_in_kernel_ += packets;
+  session.heard_at = std::max(session.heard_at, std::min(at - stalled, latest));
+}
+
+void BfdEngine::leave_kernel(Time now, Customer& customer, BfdSession* session) {
+  if (session == nullptr || !customer.vrf) return;
+  read_kernel(now, customer, *session);
+  customer.vrf->bfd().remove(session->discriminator());
+}
+
 bool BfdEngine::follow(Time now, Customer& customer) {
   BfdSessions& list = customer.bfd;
   if (list.epoch == Epoch{}) return false;
+  if (!is_owners_list(customer) && !list.has_left_kernel) {
+    for (BfdSession& session : list.all()) leave_kernel(now, customer, &session);
+  }
+  list.has_left_kernel = !is_owners_list(customer);
   const bool runs = customer.is_gate() || customer.has_table_in_force(now);
   const std::optional<Time> turn = runs ? std::optional(customer.opened_at) : std::nullopt;
   // What it has missed while another node was the gate says nothing.
@@ -356,6 +397,7 @@ void BfdEngine::run(Time now, Customer& customer) {
 // Section 6.8.4.
 Time BfdEngine::detect(Round& round, BfdSession& session) {
   const Time now = round.now;
+  read_kernel(now, round.customer, session);
   // A gate that nobody vouches for may be the one that is cut off, or have been replaced.
   if (!round.may_send && !round.reaches_owner) session.heard_at = now - stalled_;
   const Time expires_at = session.overdue_at() + session.entry.grace + stalled_;
@@ -432,7 +474,8 @@ void BfdEngine::tell_owner(const Round& round) {
 void BfdEngine::measure(Metrics& metrics) const {
   metrics.add_each(
       {"bfd_packets_total", "BFD packets that this gate has sent or taken in a sandbox's place."},
-      std::array{sent_, taken_}, "direction", std::array{"sent", "received"});
+      std::array{sent_, taken_, taken_in_kernel_}, "way",
+      std::array{"sent", "received", "received_in_kernel"});
 }
 
 }  // namespace perch::io

@@ -41,6 +41,8 @@ class BfdEngine {
   struct Round;
 
   bool hear(Time now, Customer& customer, const wire::Frame& frame);
+  void read_kernel(Time now, Customer& customer, BfdSession& session);
+  void leave_kernel(Time now, Customer& customer, BfdSession* session);
   void apply(Time now, Customer& customer, Epoch epoch, const fib::BfdChanges& changes);
   void store(Time now, Customer& customer, const fib::BfdEntry& entry);
   void begin(Time now, BfdSession& session);
@@ -67,6 +69,7 @@ class BfdEngine {
   Duration stalled_{};  // in all
   uint64_t sent_ = 0;
   uint64_t taken_ = 0;
+  uint64_t taken_in_kernel_ = 0;
 };
 
 }  // namespace perch::io

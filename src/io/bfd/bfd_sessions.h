@@ -17,8 +17,9 @@ struct BfdSession {
 
   fib::BfdEntry entry;
   wire::BfdPacket heard;
-  Ipv4Address via;  // the switch that the peer has moved to, until the entry says so too
-  Time heard_at{};  // by the engine's clock, which stands still in a stall
+  Ipv4Address via;               // the switch that the peer has moved to, until the entry says so too
+  Time heard_at{};               // by the engine's clock, which stands still in a stall
+  Duration stalled_when_read{};  // how far that clock was behind at the last look at the kernel's record
   Time sent_at{};
   Time send_at{};  // its next packet, or the next report of its end
   Time ended_at{};
@@ -59,6 +60,7 @@ class BfdSessions {
   std::optional<Time> runs_since;  // this node's turn as the gate
   bool is_covered = false;         // the gate could send when it last looked
   bool has_grace = false;
+  bool has_left_kernel = false;
   Time poll_at = kNever;
 
  private:
