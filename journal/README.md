@@ -85,6 +85,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
+| [bfd-at-the-gate](bfd-at-the-gate.md) | A BFD session runs at the gate while it is Up, under the gate's lease, and the sandbox only shakes hands. So it costs the hosts nothing, and outlasts their stalls and their loss. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |
 | [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
 | [counters-at-the-standby](counters-at-the-standby.md) | A gate copies its counters to its standby every 0.4 s, and shows only figures that the standby has. Counters belong to a circuit's name, and outlive it by an hour. |
@@ -718,7 +719,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE2 | [Hosts behind a slow RPKI cache never tried the next, and the site was `healthy`](bug-slow-cache-is-not-reported.md) | fixed |
 | PE3 | [The loss of gate and standby together reset sessions with the default BFD](bug-gate-and-standby-reset-bfd.md) | fixed |
 | PE3b | [The loss of gate and standby together resets sessions whose BFD is faster than 3 x 300 ms](bug-gate-and-standby-reset-fast-bfd.md) | open |
-| PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
+| PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | fixed |
 | PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | PX1 | [One gateway of two that answers ARP but forwards nothing, or no BGP, parts a VPN](bug-half-dead-gateway-parts-a-vpn.md) | fixed |
@@ -1219,7 +1220,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
 | Z22b | [As a flood begins at a very slow gate, other customers can still lose packets](bug-light-loss-as-flood-begins.md) | fixed |
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
-| Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
+| Z62 | [A gate that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
 | ZE1 | [After a flood, an idle gate goes on dropping another customer's bursts](bug-share-outlasts-its-flood.md) | fixed |
 | ZE2 | [A host's drain fills a shadow's host beyond its `capacity_pps`](bug-swap-ignores-capacity.md) | fixed |
 
