@@ -284,7 +284,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](bug-vpn-takes-another-sites-internet-target.md) | fixed |
 | KN43 | [A partner of a shared service could announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | fixed |
 | KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | open |
-| KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | open |
+| KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | fixed |
 | LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
@@ -295,7 +295,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
 | SX3 | [A partner that was no longer imported could send for 120 s](bug-removed-partner-still-sends.md) | fixed |
 | SX9 | [A service's sandbox answered a one-way partner's packets to a stranger](bug-one-way-partner-reaches-a-stranger.md) | fixed |
-| SX9b | [Within one tenant, a one-way PE can have a sandbox answer to another PE](bug-service-that-looks-like-a-spoke.md) | open |
+| SX9b | [Within one tenant, a one-way PE can have a sandbox answer to another PE](bug-service-that-looks-like-a-spoke.md) | limit |
 | SX10 | [Undoing a sale sent the seller's router the buyer's routes](bug-undone-sale-leaks.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
@@ -892,7 +892,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GK1 | [A customer whose table had left the kernel was forwarded far more slowly, and the status said `healthy`](bug-table-beyond-the-kernel-goes-unseen.md) | fixed |
-| GK3 | [A deleted customer leaves the scrape early if its gate and the leader both restart](bug-patch-forgets-a-deleted-customers-counts.md) | open |
+| GK3 | [A deleted customer leaves the scrape early if its gate and the leader both restart](bug-patch-forgets-a-deleted-customers-counts.md) | fixed |
 | GK4 | [Counters start from zero if gate and leader are lost when the standby has not heard the gate for a second](bug-unheard-gate-and-leader-lose-the-counts.md) | open |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
 | GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | fixed |
@@ -959,7 +959,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
 | ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | fixed |
 | SX4 | [A gate's loss cost seconds of billed packets, and more with no leader](bug-lost-gate-loses-seconds-of-billing.md) | fixed |
-| SX4b | [A customer that is deleted as its gate is lost is not billed for its last packets](bug-deleted-as-its-gate-is-lost.md) | open |
+| SX4b | [A customer that is deleted as its gate is lost is not billed for its last packets](bug-deleted-as-its-gate-is-lost.md) | fixed |
 | SX12 | [Just after a restore, running customers were listed as `unplaced` at epoch 0](bug-restored-customers-are-unplaced.md) | fixed |
 | SX13 | [A change of config lost billed packets](bug-config-change-loses-billed-packets.md) | fixed |
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
@@ -1122,7 +1122,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | IS4 | [Undoing a trial by hand revoked the tokens that it had kept](bug-undone-trial-revokes-kept-tokens.md) | fixed |
-| IS5 | [A rollback does not undo a renaming if one of the tenant's customers was deleted since](bug-renaming-is-lost-with-a-deletion.md) | open |
+| IS5 | [A rollback does not undo a renaming if one of the tenant's customers was deleted since](bug-renaming-is-lost-with-a-deletion.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
 | LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |

@@ -30,7 +30,7 @@ The rules for unread changes in `lab/speakers` were judged by their entries. PR 
 | KN110 | `network.yaml` has no floor on its stall | Kept. The floor is in the test, and with a table no packet may be lost. | PR74 |
 | KN110 | A mean of 96 faults; BFD passes the test's shaper | Kept. Each fault is bounded too, and the shaper is no part of Perch. | PR73, PR108 |
 | KN110 | A burst of 500 ms | Kept | PR127 |
-| KN111 | Restored targets are not held | Between sandboxes, tenants' marks keep the promise ([KN36](bug-ninth-partner-admits-strangers.md)). **Toward other vendors' PEs it is not granted, and is [an open bug](bug-restored-target-meets-other-pes.md).** | PR7, PR43 |
+| KN111 | Restored targets are not held | Between sandboxes, tenants' marks keep the promise ([KN36](bug-ninth-partner-admits-strangers.md)). **Toward other vendors' PEs it is not granted, and was [a bug](bug-restored-target-meets-other-pes.md).** | PR7, PR43 |
 | KN111 | A stolen key's packet reaches the core | Kept. No sandbox may take it. | PR160 |
 | KN112 | Real-time tests of overload are left to their twins and `scripts/scenarios` | Kept. Their limits are the same. Twins of `scenarios/` peer directly. | |
 | KN112 | L8's mark excuses any violation beside its own | **Narrowed** to lost packets, the load, the start and the limits | |

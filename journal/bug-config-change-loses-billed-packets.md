@@ -14,4 +14,4 @@ A name that is gone is scraped for an hour more. So is a deleted customer, whose
 
 **Test.** `tests/interop/test_billing_is_whole.py`, `BilledBytes.OfARemoved...` and `OfADeleted...`, and `tests/io/circuit_counters_test.cc`.
 
-**Cost.** Those series, for an hour. A customer keeps 4,096 removed names at most. [One case is left](bug-deleted-as-its-gate-is-lost.md).
+**Cost.** Those series, for an hour. A customer keeps 4,096 removed names at most. [A gate that is lost meanwhile](bug-deleted-as-its-gate-is-lost.md) was left for later.

@@ -10,6 +10,9 @@ Bug KN43b. Open. Effect: isolation.
 
 **Considered, not tried.** Refusing such a service, which is also how a hub and its spokes are written. Prefixes for each tenant in `vpn.shared_targets`, checked on import; that is the likely fix.
 
+A refusal alone does harm. A service's customer that imports `{target: T, with: ["*"]}` has the same config as a service that takes its partners by T, and only other sites know who exports it.
+And as every user of a target must name every other, refusing lists would drive operators to `*`. So a policy must first be able to match `tenants`. That needs a new format, or a host of 0.2.1 would overlook it and accept all.
+
 **Until it is fixed.** Give each partner a target of its own, which only it is named for.
 
 **Test.** `SharedService.IsRefusedIfItsPartnersComeByOneTarget`.

@@ -9,6 +9,9 @@ They have a new `discontinuity_time_seconds`, so nothing is billed twice. What c
 
 **Cause.** The standby cannot know whether the gate has meanwhile shown higher figures, and a counter that falls is billed again. Only the lost leader knew.
 
+**Considered, not tried.** A gate that never shows more than its standby has. A standby that is cut off for good would then stop all billing.
+A leader that stores each reading which the standby lacks, before it shows it. Every copy would then be binding, and the lease could go; that is the likely fix. A leader of 0.2.1 stores none, so the gate must know which it has.
+
 **Until it is fixed.** Scrape often, and keep the controllers apart from the I/O nodes.
 
 **Test.** `tests/interop/test_counts_that_only_one_node_keeps.py`.

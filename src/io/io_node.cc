@@ -440,7 +440,7 @@ void IoNode::release(Time now, const proto::Release& order) {
   if (customer.state == State::dropped || customer.state == State::deleted) return;
   if (order.deleted()) {
     customer.state = State::deleted;
-    counter_keeper_.on_deletion(customer);
+    counter_keeper_.on_deletion(now, customer, clock_.unix_ms(now));
     customer.gate.pass_on_deletion();
     customer.drop_by = now + ownership::kShutdownGrace;
   } else if (customer.state == State::assigned && customer.gate.release(now, Epoch{order.started_epoch()})) {

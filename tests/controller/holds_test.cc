@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "config/schema.h"
 #include "test_site.h"
 
@@ -136,22 +135,42 @@ TEST_F(Holds, AreMadeForARestoredCustomerThatHasYetToBePlacedAgain) {
   expect_held(apply({in_vpn("florist", "1:7")}), "customer bank");
 }
 
-TEST_F(Holds, AnExternalVpnDoesNotComeBackToATargetThatLostWritesGaveAway) {
-  const KnownBug bug("KN111", "it meets the florist's offices on other PEs");
-  const auto external = [](const std::string& name) {
-    Json config = in_vpn(name, "1:7");
-    config["vpn"]["external"] = true;
-    return config;
-  };
-  accept(apply({external("bank")}));
-  const Json backup = get("/v1/backup");
+Json external(Json customer) {
+  customer["vpn"]["external"] = true;
+  return customer;
+}
+
+TEST_F(Holds, NoWriteThatEtcdMayLoseGivesABackupsTargetToAnotherExternalVpn) {
+  accept(apply({external(in_vpn("bank", "1:7")), in_vpn("shop", "1:8")}));
   accept(call("DELETE", "/v1/customers/bank"));
-  run_for(125s);
-  accept(apply({external("florist")}));
+  accept(apply({in_vpn("shop", "1:9")}));
+  run_for(310s);
+  const auto expect_retired = [&] {
+    expect_held(apply({external(in_vpn("florist", "1:7"))}), "1:7 was customer bank's");
+    expect_held(apply({external(in_vpn("florist", "1:8"))}), "1:8 was customer shop's");
+  };
+  expect_retired();
+  replace_leader();
+  accept(apply({in_vpn("florist", "1:7")}));
+  expect_retired();
+  const Json backup = get("/v1/backup");
   set_etcd_back_to({});
   accept(call("POST", "/v1/restore", backup));
   run_for(10s);
-  EXPECT_EQ(customer("bank")["owner"], nullptr) << "it meets the florist's offices on other PEs";
+  expect_retired();
+  accept(call("POST", "/v1/tenants/shop/rename", {{"to", "chain"}}));
+  accept(apply({of_tenant("chain", external(in_vpn("branch", "1:8")))}));
+}
+
+TEST_F(Holds, AnExternalVpnMayGrowAfterAPartnerHasLeftIt) {
+  const auto naming = [](const char* partner, Json customer) {
+    customer["vpn"]["shared_targets"] = {{{"target", "1:7"}, {"with", {partner}}}};
+    return external(customer);
+  };
+  accept(apply({naming("bank", in_vpn("service", "1:7")), naming("service", in_vpn("bank", "1:7"))}));
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(130s);
+  accept(apply({naming("florist", in_vpn("service", "1:7")), naming("service", in_vpn("florist", "1:7"))}));
 }
 
 TEST_F(Holds, ABackupKeepsThem) {
@@ -239,7 +258,7 @@ TEST(HeldKeys, EveryKeyOfACustomerIsHeldOrDrawsNothing) {
   EXPECT_THAT(keys_of<config::Customer>(),
               are({"tenant", "identity", "vpn", "internet", "public_prefixes", "circuits", "policies"},
                   {"name", "description", "neighbours", "static_routes", "advertise_connected", "max_paths",
-                   "prefix_lists", "acls", "limits", "expected_routes", "preferred_host"}));
+                   "prefix_lists", "acls", "limits", "expected_routes", "preferred_host", "border_pair"}));
   EXPECT_THAT(keys_of<config::Identity>(), are({"address", "label"}, {"mac", "rd"}));
   EXPECT_THAT(keys_of<config::Vpn>(), are({"import_targets", "export_targets", "shared_targets"},
                                           {"import_policy", "export_policy", "hold_s", "backbone_filter",
@@ -250,7 +269,7 @@ TEST(HeldKeys, EveryKeyOfACustomerIsHeldOrDrawsNothing) {
           {"name", "description", "switches", "framing", "addresses", "mtu", "acl_in", "acl_out", "urpf",
            "rate_kbps", "rate_out_kbps", "priority", "shutdown", "dhcp_relay", "router_advertisements"}));
   EXPECT_THAT(keys_of<config::Borders>(),
-              are({"addresses", "internet_targets"}, {"peers", "memory_mb", "client_password"}));
+              are({"addresses", "internet_targets"}, {"pairs", "peers", "memory_mb", "client_password"}));
 }
 
 }  // namespace

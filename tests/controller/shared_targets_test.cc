@@ -4,6 +4,7 @@
 
 #include "base/tagged_archive.h"
 #include "bgp/tenant_mark.h"
+#include "controller/store/records.h"
 #include "routing/import_rules.h"
 #include "security/token.h"
 #include "test_site.h"
@@ -241,7 +242,13 @@ TEST_F(SharedTargets, ADeletedCustomersLabelGoesToNoOtherTenantAtItsAddress) {
   run_for(305s);
   replace_leader();
   expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
-  EXPECT_EQ(etcd.list("perch/state/vacated/").entries.size(), 2) << "one for each label";
+  const auto is_of_a_label = [](const Entry& entry) {
+    return decode<VacatedRecord>(entry.value).value().label != config::Label{};
+  };
+  const Listing vacated = etcd.list("perch/state/vacated/");
+  EXPECT_EQ(std::ranges::count_if(vacated.entries, is_of_a_label), 2) << "one for each label";
+  EXPECT_EQ(vacated.entries.size(), 2 + 3 + 1)
+      << "and each deleted customer's targets, and the first's counters";
   Json renamed = heir("renamed", 0);
   renamed["tenant"] = "bank";
   store({renamed});

@@ -124,7 +124,7 @@ TEST(Catalog, StoresNoInvalidCustomerWhoeverMadeTheEdit) {
       site.etcd, [](const support::Task& /*never run*/) {}, [] { return false; });
   Ledger ledger(store, {}, {}, {});
   Cell cell(site.machine("controller-0"), ledger, stored);
-  Catalog catalog(cell, stored, {});
+  Catalog catalog(cell, stored, {}, [] { return 0; });
   const auto document = std::make_shared<config::Document>();
   document->customers.emplace_back(stored.customers.begin()->second.config).max_paths = 0;
   const auto applied = catalog.apply({.document = document});

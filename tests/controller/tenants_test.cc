@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "edited_state.h"
 #include "security/token.h"
@@ -274,7 +273,6 @@ TEST_F(RenamedTenant, StaysTheSameThroughRollbacksAndARestore) {
 }
 
 TEST_F(RenamedTenant, GoesBackThoughItsCustomerWasDeletedAndBroughtBackSince) {
-  const KnownBug bug("IS5", "the renaming cannot be undone");
   const Json renamed = rename("bank", "group").body.at("revision");
   ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
   run_for(2s);
@@ -282,6 +280,31 @@ TEST_F(RenamedTenant, GoesBackThoughItsCustomerWasDeletedAndBroughtBackSince) {
   run_for(10s);
   EXPECT_EQ(call("POST", "/v1/rollback", {{"to", first_revision}}).status, 200)
       << "the renaming cannot be undone";
+}
+
+TEST_F(RenamedTenant, GoesBackWithACustomerThatWasDeletedBetweenTwoRenamings) {
+  const Json before = apply({of_tenant("bank", member("shop", {"64500:7"}))}).body.at("revision");
+  ASSERT_TRUE(settles());
+  ASSERT_EQ(rename("bank", "group").status, 200);
+  ASSERT_EQ(call("DELETE", "/v1/customers/shop").status, 200);
+  ASSERT_EQ(rename("group", "holding").status, 200);
+  run_for(2s);
+  const Answer answer = call("POST", "/v1/rollback", {{"to", before}});
+  ASSERT_EQ(answer.status, 200) << answer.message();
+  EXPECT_EQ(who(), seller);
+  run_for(10s);
+  EXPECT_NE(customer("shop")["owner"], nullptr);
+}
+
+TEST_F(RenamedTenant, IsRestoredUnderItsOldNameAfterItsLastCustomerWasDeleted) {
+  const Json backup = get("/v1/backup");
+  ASSERT_EQ(rename("bank", "group").status, 200);
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  run_for(2s);
+  const Answer answer = call("POST", "/v1/restore?replace=true", backup);
+  ASSERT_EQ(answer.status, 200) << answer.message();
+  run_for(10s);
+  EXPECT_NE(customer("slot")["owner"], nullptr);
 }
 
 TEST_F(RenamedTenant, TakesAlongWhatItHasGivenUp) {

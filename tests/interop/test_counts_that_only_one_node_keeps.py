@@ -34,7 +34,6 @@ def scrape(site):
         return connection.getresponse().read().decode()
 
 
-@pytest.mark.known_bug("GK3", "is scraped no more")
 def test_a_deleted_customer_is_scraped_through_a_patch(billed):
     site = billed.site
     gate = site.customer("acme")["gate"]

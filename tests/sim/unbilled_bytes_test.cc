@@ -1,6 +1,5 @@
 // A billing system reads the counters now and then, and adds up what has grown.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -152,7 +151,6 @@ TEST_F(BilledBytes, OfADeletedCustomerAreStillScrapedAlsoFromTheNextLeader) {
 }
 
 TEST_F(BilledBytes, OfADeletedCustomerOutliveAGateThatIsLostAsItIsDeleted) {
-  const KnownBug bug("SX4b", "never billed");
   start_customers();
   const uint64_t before = scraped_bytes("core").value();
   timeline.run_for(3s);
@@ -160,6 +158,44 @@ TEST_F(BilledBytes, OfADeletedCustomerOutliveAGateThatIsLostAsItIsDeleted) {
   call("DELETE", customer);
   timeline.run_for(15s);
   EXPECT_GT(scraped_bytes("core"), before) << "what came since the last scrape is never billed";
+}
+
+TEST_F(BilledBytes, OfADeletedCustomerOutliveEveryNode) {
+  start_customers();
+  timeline.run_for(2s);
+  call("DELETE", customer);
+  timeline.run_for(12s);
+  const uint64_t last = scraped_bytes("core").value();
+  for (Machine* node : site.io_nodes()) node->power_off();
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(15s);
+  EXPECT_EQ(scraped_bytes("core"), last);
+}
+
+class DeletedInAMove : public BilledBytes, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(AfterMs, DeletedInAMove, testing::Values(0, 5, 10, 20, 50, 100, 200, 400));
+
+TEST_P(DeletedInAMove, ItsCountersNeverFallAndLackNoSecond) {
+  start_customers();
+  timeline.run_for(3s);
+  const uint64_t first = scraped_bytes("core").value();
+  timeline.run_for(2s);
+  uint64_t last = scraped_bytes("core").value();
+  const uint64_t in_two_seconds = last - first;
+  const uint64_t due = last + in_two_seconds * 3 / 4;
+  timeline.run_for(2s);
+  call("POST", customer + "/move", {{"to", spare(site.io_nodes()).name()}});
+  timeline.run_for(GetParam() * 1ms);
+  call("DELETE", customer);
+  for (int i = 0; i < 60; ++i) {
+    const uint64_t now = scraped_bytes("core").value();
+    EXPECT_GE(now, std::exchange(last, now));
+    timeline.run_for(250ms);
+  }
+  EXPECT_GE(last, due);
+  EXPECT_LT(last, due + in_two_seconds);
 }
 
 TEST_F(BilledBytes, IncludeThoseBeforeACircuitWasDisabled) {

@@ -7,14 +7,9 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "controller/catalog/deleted_customer.h"
 
 namespace perch::controller {
-
-struct DeletedCustomer {
-  std::string name;
-  uint64_t at_ms = 0;
-  std::string counts;  // serialized proto::Counts
-};
 
 struct ScrapedCounters {
   std::vector<std::pair<CustomerId, std::string>> names;  // of all that were asked for

@@ -18,7 +18,7 @@ LeaderState::LeaderState(const Options& options, uint64_t generation, runtime::N
     : options(options),
       generation(generation),
       cell(network, ledger, stored),
-      catalog(cell, stored, std::bind_front(&Tokens::revoke_those_of, &tokens)),
+      catalog(cell, stored, std::bind_front(&Tokens::revoke_those_of, &tokens), options.wall_clock_ms),
       paths(cell, stored),
       eras(cell, catalog, generation, options.incarnation, stored),
       drains(cell, errands, stored),

@@ -54,7 +54,7 @@ class LeaderState {
   Quarantine quarantine;
   RateLimits rate_limits;
   Queries queries;
-  Scrapes scrapes{cell, rate_limits, queries};
+  Scrapes scrapes{cell, rate_limits, queries, catalog.last_counts()};
   PublicClaims public_claims{cell, queries};
   Tokens tokens;
   Audit audit;

@@ -33,9 +33,7 @@ void Scrapes::start(const Request& request, Role counted_by, const Customer* onl
     for (const auto& [id, customer] : cell_.customers)
       scrape.counters->names.emplace_back(id, customer.name());
   }
-  if (only == nullptr && counted_by == Role::io) {
-    for (const auto& [key, deleted] : deleted_) scrape.counters->deleted.push_back(deleted.second);
-  }
+  if (only == nullptr && counted_by == Role::io) scrape.counters->deleted = last_counts_.shown();
   ask_all(scrape, counted_by, only);
   finish_complete();
 }
@@ -93,15 +91,8 @@ void Scrapes::keep(runtime::StreamId stream, proto::KeptCounts& kept) {
   const auto nodes = cell_.fleet.nodes();
   const auto sender = std::ranges::find_if(nodes, is_sender);
   if (sender == nodes.end()) return;
-  const CustomerId id{kept.customer()};
-  if (kept.has_deletion()) {
-    const proto::KeptCounts::Deletion& deletion = kept.deletion();
-    deleted_[{deletion.at_ms(), id}] = {
-        cell_.now() + deletion.shown_for_s() * 1s,
-        std::make_shared<DeletedCustomer>(DeletedCustomer{deletion.name(), deletion.at_ms(), kept.counts()})};
-    return;
-  }
-  Customer* customer = cell_.find(id);
+  if (kept.has_deletion()) return last_counts_.on_report(kept);
+  Customer* customer = cell_.find(CustomerId{kept.customer()});
   const Epoch term{kept.last_term()};
   if (customer != nullptr && customer->links.contains(sender->first) &&
       term >= customer->copy_of_counts.first)
@@ -131,7 +122,7 @@ void Scrapes::tick() {
              cell_.now() >= entry.second.deadline || (scrape.abandoned && *scrape.abandoned);
     });
   }
-  while (!deleted_.empty() && cell_.now() >= deleted_.begin()->second.first) deleted_.erase(deleted_.begin());
+  last_counts_.tick();
   read_unasked();
   finish_complete();
 }

@@ -6,20 +6,20 @@
 // has: the client's own thread turns them into text. See journal/customer-counters.md.
 //
 // The leader also reads the circuits' counters unasked, which bounds what the loss of a gate with its standby
-// can cost; see site/counter_relay.h. A deleted customer's last are pushed by its gate, to each new leader
-// too.
+// can cost; see site/counter_relay.h.
 
 #include <list>
 
 #include "controller/api/counter_metrics.h"
 #include "controller/api/queries.h"
+#include "controller/catalog/last_counts.h"
 
 namespace perch::controller {
 
 class Scrapes {
  public:
-  Scrapes(Cell& cell, RateLimits& rate_limits, Queries& queries)
-      : cell_(cell), rate_limits_(rate_limits), queries_(queries) {}
+  Scrapes(Cell& cell, RateLimits& rate_limits, Queries& queries, LastCounts& last_counts)
+      : cell_(cell), rate_limits_(rate_limits), queries_(queries), last_counts_(last_counts) {}
   ~Scrapes();
   Scrapes(const Scrapes&) = delete;
   Scrapes& operator=(const Scrapes&) = delete;
@@ -58,10 +58,9 @@ class Scrapes {
   Cell& cell_;
   RateLimits& rate_limits_;
   Queries& queries_;
+  LastCounts& last_counts_;
   std::list<Scrape> open_;
   Time read_at_{};
-  std::map<std::pair<uint64_t, CustomerId>, std::pair<Time, std::shared_ptr<const DeletedCustomer>>>
-      deleted_;  // the earliest first, each with the end of its showing
 };
 
 }  // namespace perch::controller

@@ -104,12 +104,14 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
 
 }  // namespace
 
-Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens)
+Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens,
+                 std::function<int64_t()> wall_clock_ms)
     : cell_(cell),
       revoke_tokens_(std::move(revoke_tokens)),
       revision_(stored.catalog.revision),
       last_id_(stored.catalog.last_id),
       vacated_(cell, stored.vacated),
+      last_counts_(cell, vacated_, stored, std::move(wall_clock_ms)),
       history_(cell, stored) {
   for (const auto& [id, record] : stored.customers) {
     claims_.add(record.config);
@@ -168,7 +170,8 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (const Result<> in_order = edit.check_order ? edit.check_order(applied.record) : Ok{}; !in_order)
     return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
-  if (auto rejection = check_free(edit, *plan)) return *rejection;
+  if (auto rejection = check_free(edit, with_names_of_holds(*plan, applied.record.renamings)))
+    return *rejection;
   if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(*plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
@@ -394,9 +397,7 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
     const Customer* earlier = change.before ? change.before : change.replaced;
     applied.changes.customers.push_back({earlier ? earlier->stored : nullptr, change.record});
     replaced.insert(change.replaced);
-    const std::string& tenant = change.record->config.tenant_or_name();
-    if (change.before && change.before->config().tenant_or_name() != tenant)
-      record.renamings.push_back({change.before->name(), change.before->config().tenant_or_name(), tenant});
+    if (auto renaming = renaming_in(edit, change)) record.renamings.push_back(*std::move(renaming));
   }
   for (const Customer* customer : plan.deletions) {
     if (customer->is_border()) continue;
@@ -491,6 +492,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   const bool returns = edit.document->backup.has_value();
   if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
+  // A backup or a rollback brings back what was once accepted, and that way must stay open.
+  if (const auto conflict = returns ? std::nullopt : vacated_.retired_targets().check(takers, target_users_))
+    return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
     if (const auto problem =
@@ -625,6 +629,7 @@ void Catalog::remove(Customer& customer) {
   target_users_.remove(customer.config());
   cell_.index_for(customer.name()).erase(customer.name());
   customer.deleted = true;
+  last_counts_.on_deletion(customer);
   cell_.unsettle(customer);
   cell_.switches.remove_customer(customer.id);
   cell_.ledger.erase(keys::customer(customer.id));

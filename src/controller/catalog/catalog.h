@@ -10,6 +10,7 @@
 #include "config/document.h"
 #include "controller/catalog/claims.h"
 #include "controller/catalog/history.h"
+#include "controller/catalog/last_counts.h"
 #include "controller/catalog/site_size.h"
 #include "controller/catalog/target_users.h"
 #include "controller/catalog/vacated.h"
@@ -57,7 +58,8 @@ class Catalog {
   // Returns those of the customers that had any.
   using RevokeTokens = std::function<std::set<CustomerId>(const std::set<CustomerId>&, bool dry_run)>;
 
-  Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens);
+  Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens,
+          std::function<int64_t()> wall_clock_ms);
 
   Result<Applied, Rejection> apply(const Edit& edit);
 
@@ -69,6 +71,7 @@ class Catalog {
   [[nodiscard]] CustomerId last_id() const { return last_id_; }
   Vacated& vacated() { return vacated_; }
   [[nodiscard]] const Vacated& vacated() const { return vacated_; }
+  LastCounts& last_counts() { return last_counts_; }
   History& history() { return history_; }
   [[nodiscard]] const History& history() const { return history_; }
 
@@ -107,6 +110,8 @@ class Catalog {
   // catalog_tenants.cc
   [[nodiscard]] bool is_same_party(const Edit& edit, const config::Customer& before,
                                    const config::Customer& after) const;
+  [[nodiscard]] std::optional<Renaming> renaming_in(const Edit& edit, const Change& change) const;
+  static Plan with_names_of_holds(Plan plan, const std::vector<Renaming>& renamings);
   [[nodiscard]] static std::optional<config::Problem> part_labels(Change& change, bool returns);
   std::vector<std::string> revoke_tokens(const Edit& edit, const Plan& plan);
   void rename_holds(const std::vector<Renaming>& renamings);
@@ -162,6 +167,7 @@ class Catalog {
   Claims claims_;
   TargetUsers target_users_;
   Vacated vacated_;
+  LastCounts last_counts_;
   History history_;
   SiteSize size_{cell_};
 };

@@ -34,7 +34,44 @@ bool Catalog::is_same_party(const Edit& edit, const config::Customer& before,
                             const config::Customer& after) const {
   if (before.tenant_or_name() == after.tenant_or_name() || edit.renames_tenant) return true;
   return edit.document->backup && before.identity == after.identity &&
-         history_.was_renamed({before.name, after.tenant_or_name(), before.tenant_or_name()});
+         history_.was_renamed({before.name, after.tenant_or_name(), before.tenant_or_name()},
+                              /*exists=*/true);
+}
+
+// A deleted customer that returns under an earlier name of its tenant undoes a renaming too.
+std::optional<Renaming> Catalog::renaming_in(const Edit& edit, const Change& change) const {
+  const config::Customer& next = change.record->config;
+  const std::string& tenant = next.tenant_or_name();
+  if (change.before != nullptr) {
+    const std::string& former = change.before->config().tenant_or_name();
+    return former != tenant ? std::optional(Renaming{next.name, former, tenant}) : std::nullopt;
+  }
+  const auto former = edit.document->backup ? vacated_.tenant_of_deleted(next) : std::nullopt;
+  if (!former || *former == tenant || !history_.was_renamed({next.name, tenant, *former}, /*exists=*/false))
+    return std::nullopt;
+  return Renaming{next.name, *former, tenant};
+}
+
+// The holds bear the names that tenants have before the edit, so new customers are compared under those.
+Catalog::Plan Catalog::with_names_of_holds(Plan plan, const std::vector<Renaming>& renamings) {
+  std::map<std::string_view, std::string> tenants;  // by customer
+  std::set<std::pair<std::string, std::string>> names;
+  for (const auto& [customer, from, to] : renamings) {
+    tenants[customer] = from;
+    names.emplace(from, to);
+  }
+  for (Change& change : plan.changes) {
+    if (change.before != nullptr || renamings.empty()) continue;
+    change.record = std::make_shared<CustomerRecord>(*change.record);
+    config::Customer& customer = change.record->config;
+    if (const auto own = tenants.find(customer.name); own != tenants.end()) customer.tenant = own->second;
+    for (config::SharedTarget& shared : customer.vpn.shared_targets) {
+      for (const auto& [from, to] : names) {
+        if (config::names_customer(shared.with, to)) shared.with.push_back(from);
+      }
+    }
+  }
+  return plan;
 }
 
 // Nobody can edit what a rollback or a restore brings back, so there the new customer is given another label.
@@ -67,7 +104,7 @@ void Catalog::rename_holds(const std::vector<Renaming>& renamings) {
   if (renamings.empty()) return;
   std::map<std::string, std::string> ended;
   for (const auto& [customer, from, to] : renamings) {
-    vacated_.rename(cell_.ids.at(customer), from, to);
+    vacated_.rename(customer, from, to);
     ended.emplace(from, to);
   }
   for (const auto& [name, id] : cell_.ids) ended.erase(cell_.customers.at(id).config().tenant_or_name());

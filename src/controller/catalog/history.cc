@@ -230,15 +230,18 @@ const RevisionRecord* History::with_request_id(const Signature& signature) const
   return nullptr;
 }
 
-bool History::was_renamed(const Renaming& whole) const {
-  std::string tenant = whole.to;
-  for (auto each = revisions_.rbegin(); each != revisions_.rend() && tenant != whole.from; ++each) {
+// While the customer was deleted, its holds followed the renamings of its tenant's other customers.
+bool History::was_renamed(const Renaming& whole, bool exists) const {
+  std::set<std::string> names{whole.to};
+  for (auto each = revisions_.rbegin(); each != revisions_.rend() && !names.contains(whole.from); ++each) {
     const RevisionRecord& record = each->second;
-    if (std::ranges::count(record.created, whole.customer) != 0) return false;
-    const auto step = std::ranges::find(record.renamings, whole.customer, &Renaming::customer);
-    if (step != record.renamings.end() && step->to == tenant) tenant = step->from;
+    for (const Renaming& step : record.renamings) {
+      if ((!exists || step.customer == whole.customer) && names.contains(step.to)) names.insert(step.from);
+    }
+    if (std::ranges::count(record.created, whole.customer) != 0) exists = false;
+    if (std::ranges::count(record.deleted, whole.customer) != 0) exists = true;
   }
-  return tenant == whole.from;
+  return names.contains(whole.from);
 }
 
 std::map<std::string, Revision> History::deleted_after(Revision revision) const {

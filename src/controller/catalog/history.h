@@ -47,8 +47,8 @@ class History {
   // That revision, if an earlier try of the very same request made it.
   [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
 
-  // Whether the present customer's tenant has come from the one name to the other by renamings alone.
-  [[nodiscard]] bool was_renamed(const Renaming& whole) const;
+  // Whether a customer's tenant has come from the one name to the other by renamings alone.
+  [[nodiscard]] bool was_renamed(const Renaming& whole, bool exists) const;
 
   // It may lack deletions up to revision deletions_since().
   [[nodiscard]] std::map<std::string, Revision> deleted_after(Revision revision) const;

@@ -81,6 +81,10 @@ void note_mac(Cell& cell, const VacatedRecord& record) {
   sequence = std::max(sequence, record.mac_sequence);
 }
 
+bool has_only_counts(const VacatedRecord& record) {
+  return record.is_retired && record.label == config::Label{} && record.tenures.empty();
+}
+
 bool is_return_of(const VacatedRecord& deleted, const config::Customer& customer) {
   return deleted.customer == customer.name && deleted.tenant_or_name() == customer.tenant_or_name() &&
          deleted.address == customer.identity.address && deleted.label == customer.identity.label;
@@ -99,6 +103,7 @@ Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records) : cell
 }
 
 void Vacated::add(CustomerId id, VacatedRecord record) {
+  if (RetiredTargets::is_key(id)) return retired_targets_.load(id, std::move(record));
   if (record.address && record.label) labels_[{record.address, record.label}].insert(id);
   note_mac(cell_, record);
   if (record.is_retired) {
@@ -176,10 +181,11 @@ void Vacated::note(const Customer& customer, const config::Customer* next, const
   cell_.ledger.put(keys::vacated(customer.id), record);
 }
 
-void Vacated::rename(CustomerId id, const std::string& from, const std::string& to) {
-  const auto found = records_.find(id);
-  if (found != records_.end() && rename_in(found->second, from, to))
-    cell_.ledger.put(keys::vacated(id), found->second);
+void Vacated::rename(const std::string& customer, const std::string& from, const std::string& to) {
+  for (const auto& [id, record] : find(by_name_, customer)) {
+    if (rename_in(records_.at(id), from, to)) cell_.ledger.put(keys::vacated(id), *record);
+  }
+  retired_targets_.rename(customer, from, to);
 }
 
 void Vacated::rename(const std::map<std::string, std::string>& tenants) {
@@ -190,6 +196,24 @@ void Vacated::rename(const std::map<std::string, std::string>& tenants) {
         cell_.ledger.put(keys::vacated(id), record);
     }
   }
+  retired_targets_.rename(tenants);
+}
+
+std::optional<std::string> Vacated::tenant_of_deleted(const config::Customer& customer) const {
+  const auto holders = labels_.find({customer.identity.address, customer.identity.label});
+  if (holders == labels_.end()) return std::nullopt;
+  const CustomerId last = *holders->second.rbegin();
+  const VacatedRecord& record = (retired_.contains(last) ? retired_ : records_).at(last);
+  return record.customer == customer.name ? std::optional(record.tenant_or_name()) : std::nullopt;
+}
+
+void Vacated::store(CustomerId id, const LastCountsRecord& counts) {
+  auto& records = retired_.contains(id) ? retired_ : records_;
+  const auto found = records.find(id);
+  if (found == records.end()) return;
+  if (counts.empty() && has_only_counts(found->second)) return forget_retired(id);
+  found->second.last_counts = counts;
+  cell_.ledger.put(keys::vacated(id), found->second);
 }
 
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
@@ -302,12 +326,20 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
   if (records.contains(Vacated::kUnknown)) holds.push_back({raw(Vacated::kUnknown), "unknown"});
   for (auto it = records.rbegin(); it != records.rend(); ++it) {
     const auto& [id, record] = *it;
-    if (id == Vacated::kUnknown || (!record.label && all_tenures_of(record).empty())) continue;
+    if (id == Vacated::kUnknown || has_only_counts(record) ||
+        (!record.label && all_tenures_of(record).empty()))
+      continue;
+    if (RetiredTargets::is_key(id)) {
+      holds.push_back(RetiredTargets::for_backup(id, record));
+      continue;
+    }
     holds.push_back({raw(id), record.customer, record.address, record.label, record.targets, record.tenant,
                      record.is_retired, record.tenures});
   }
-  // If there is no room for all, the retired labels of the oldest customers are left out.
-  std::ranges::stable_sort(holds, {}, &config::Hold::retired);
+  // If there is no room for all, the oldest customers' retired targets are left out, and then their labels.
+  std::ranges::stable_sort(holds, {}, [](const auto& hold) {
+    return !hold.retired ? 0 : hold.label ? 1 : 2;
+  });
   size_t bytes = 0;
   const auto overflows = [&](const config::Hold& hold) {
     return (bytes += save(hold).size()) > kMaxHoldBytes;
@@ -319,6 +351,7 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
 std::map<CustomerId, VacatedRecord> Vacated::stored_records() const {
   std::map<CustomerId, VacatedRecord> all = retired_;
   all.insert(records_.begin(), records_.end());
+  all.insert(retired_targets_.records().begin(), retired_targets_.records().end());
   return all;
 }
 
@@ -328,6 +361,10 @@ void Vacated::restore(const std::vector<config::Hold>& holds) {
     const CustomerId id{hold.id};
     if (id == kUnknown) {
       hold_unknown();
+      continue;
+    }
+    if (hold.retired && !hold.label) {
+      retired_targets_.add(id, hold.name, hold.tenures);
       continue;
     }
     if (records_.contains(id) || retired_.contains(id)) continue;
@@ -416,12 +453,27 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
 
 void Vacated::retire(CustomerId id, VacatedRecord record) {
   for (const CustomerId earlier : std::set(labels_.at({record.address, record.label}))) {
-    if (retired_.contains(earlier)) forget_retired(earlier);
+    if (retired_.contains(earlier)) keep_only_counts(earlier);
   }
   record.is_retired = true;
   cell_.ledger.put(keys::vacated(id), record);
   add(id, std::move(record));
   if (retired_.size() > kMaxRetiredLabels) forget_retired(retired_by_age_.begin()->second);
+}
+
+// They stay under a label that nobody can have.
+void Vacated::keep_only_counts(CustomerId id) {
+  const VacatedRecord& former = retired_.at(id);
+  VacatedRecord record{.customer = former.customer,
+                       .revision = former.revision,
+                       .address = Ipv4Address{},
+                       .label = config::Label{},
+                       .is_retired = true,
+                       .last_counts = former.last_counts};
+  forget_retired(id);
+  if (record.last_counts.empty()) return;
+  cell_.ledger.put(keys::vacated(id), record);
+  add(id, std::move(record));
 }
 
 void Vacated::forget_retired(CustomerId id) {
@@ -499,6 +551,7 @@ void Vacated::tick() {
     const Duration age = let_go_for(id, record);
     if (let_go_at_.contains(id)) has_changed |= free_public_prefixes(record);
     if (age >= kStaleRouteLifetime) {
+      retired_targets_.add(id, record.customer, all_tenures_of(record));
       has_changed |= !std::exchange(record.targets, {}).empty();
       has_changed |= !std::exchange(record.tenures, {}).empty();
     }

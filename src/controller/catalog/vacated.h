@@ -6,7 +6,8 @@
 //
 // Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s.
 // Another tenant's sandbox would refuse those of our sandbox, but other vendors' PEs neither name nor check a
-// tenant. internet_holds.h has public prefixes and the Internet's targets.
+// tenant. After that they are retired; see retired_targets.h. internet_holds.h has public prefixes and the
+// Internet's targets.
 //
 // Packets name no tenant either. So a deleted customer's label, at its address, is held for as long as a
 // route to it can live, and is then retired: it goes to no other tenant, as a restore may bring the first one
@@ -17,6 +18,7 @@
 
 #include "config/document.h"
 #include "controller/catalog/internet_holds.h"
+#include "controller/catalog/retired_targets.h"
 #include "controller/catalog/target_users.h"
 #include "controller/site/cell.h"
 
@@ -35,8 +37,16 @@ class Vacated {
             Revision revision);
 
   // A tenant has a new name: in what one customer has given up, or in what all deleted ones have.
-  void rename(CustomerId id, const std::string& from, const std::string& to);
+  void rename(const std::string& customer, const std::string& from, const std::string& to);
   void rename(const std::map<std::string, std::string>& tenants);
+
+  // Of the deleted customer that had its name, address and label.
+  [[nodiscard]] std::optional<std::string> tenant_of_deleted(const config::Customer& customer) const;
+
+  // With a deleted customer's record, which outlives them; see last_counts.h.
+  void store(CustomerId id, const LastCountsRecord& counts);
+
+  [[nodiscard]] const RetiredTargets& retired_targets() const { return retired_targets_; }
 
   // Fails if `customer` wants something that is not free yet.
   Result<> check(const config::Customer& customer, CustomerId id) const;
@@ -93,7 +103,7 @@ class Vacated {
   void tick();
 
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
-  [[nodiscard]] std::map<CustomerId, VacatedRecord> stored_records() const;  // those, and the retired labels
+  [[nodiscard]] std::map<CustomerId, VacatedRecord> stored_records() const;  // those, and all that is retired
 
  private:
   struct Dismissal {
@@ -119,10 +129,12 @@ class Vacated {
   [[nodiscard]] bool have_hosts_let_go(CustomerId id, const VacatedRecord& record) const;
   void add(CustomerId id, VacatedRecord record);
   void retire(CustomerId id, VacatedRecord record);
+  void keep_only_counts(CustomerId id);
   void forget_retired(CustomerId id);
 
   Cell& cell_;
   std::set<CustomerId> heirs_;
+  RetiredTargets retired_targets_{cell_.ledger};
   std::map<CustomerId, VacatedRecord> records_;
   std::map<CustomerId, VacatedRecord> retired_;
   std::set<std::pair<Revision, CustomerId>> retired_by_age_;

@@ -56,7 +56,8 @@ const Link* counting_gate(const Customer& customer) {
 }
 
 bool note_read_counts(Customer& customer, const std::string& node, const std::string& counts) {
-  if (customer.running() == nullptr || customer.running()->gate.node != node) return false;
+  if (customer.deleted || customer.running() == nullptr || customer.running()->gate.node != node)
+    return false;
   customer.last_read_counts = counts;
   return true;
 }

@@ -19,7 +19,8 @@ void relay_counters(Cell& cell, const Customer& customer);
 // Of the I/O node that counts for the customer's latest term, by its own report. May be null.
 const Link* counting_gate(const Customer& customer);
 
-// Call before a reading is shown to anybody. False if it must not be, as `node` is no longer the gate.
+// Call before a reading is shown to anybody. False if it must not be, as `node` is no longer the gate, or the
+// customer is deleted.
 [[nodiscard]] bool note_read_counts(Customer& customer, const std::string& node, const std::string& counts);
 
 }  // namespace perch::controller

@@ -150,6 +150,17 @@ struct DrainRecord {
   [[nodiscard]] Format since(const void* field) const { return field == &emptied ? kTenantFormat : Format{}; }
 };
 
+// Of a deleted customer; see catalog/last_counts.h. Each string is a serialized proto::Counts.
+struct LastCountsRecord {
+  uint64_t deleted_at_ms = 0;
+  std::string whole;                      // the highest of those that lack no earlier ones
+  std::map<uint32_t, std::string> parts;  // the others, by their first term
+  bool covers_all_shown = false;          // no client has been shown more
+
+  [[nodiscard]] bool empty() const { return deleted_at_ms == 0; }
+  bool operator==(const LastCountsRecord&) const = default;
+};
+
 // What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
 struct VacatedRecord {
   std::string customer;
@@ -165,11 +176,12 @@ struct VacatedRecord {
   bool hosts_have_let_go = false;             // of a deleted customer
   std::optional<MacAddress> mac;  // of one behind EVPN, whose gates have announced it below `mac_sequence`
   Epoch mac_sequence{};
+  LastCountsRecord last_counts;
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
   [[nodiscard]] Format since(const void* field) const {
     return field == &tenant || field == &is_retired || field == &tenures || field == &hosts_have_let_go ||
-                   field == &mac || field == &mac_sequence
+                   field == &mac || field == &mac_sequence || field == &last_counts
                ? kTenantFormat
                : Format{};
   }

@@ -2,6 +2,7 @@
 
 #include "io/datapath/table_forwarder.h"
 #include "node/counter_page.h"
+#include "node/counts.h"
 
 namespace perch::io {
 namespace {
@@ -28,22 +29,31 @@ void CounterKeeper::on_assign(Customer& customer, const ownership::Term& term) {
   });
 }
 
-// The leader has forgotten the customer, and passes on no more counts.
-void CounterKeeper::on_deletion(Customer& customer) {
+// The leader passes on no more counts, but puts together what each node has; see catalog/last_counts.h.
+void CounterKeeper::on_deletion(Time now, Customer& customer, uint64_t unix_ms) {
   const auto found = held_.find(customer.id);
   if (found == held_.end() || customer.attachment.is_border()) return;
-  found->second.is_last_gate =
-      customer.counter_transfer.counted_term() && customer.counter_transfer.give_up();
+  CounterTransfer& transfer = customer.counter_transfer;
+  found->second.is_deleted = true;
+  if (!transfer.is_readable() && !transfer.copy().empty())
+    keep_last(now, found->second, transfer.copied_counts(now), unix_ms);
+  found->second.is_last_gate = transfer.counted_term().has_value();
 }
 
 void CounterKeeper::on_drop(Time now, Customer& customer, uint64_t unix_ms) {
   const auto held = held_.extract(customer.id);
-  if (!held || !held.mapped().is_last_gate) return;
+  if (!held || !held.mapped().is_deleted) return;
   collect_counts(customer);
-  proto::KeptCounts counts = kept(customer.id, customer.counter_transfer.counts());
-  counts.mutable_deletion()->set_name(held.mapped().name);
-  counts.mutable_deletion()->set_at_ms(unix_ms);
-  deleted_.push_back({std::move(counts), now + CircuitCounters::kShownFor});
+  std::vector<proto::Counts> all = customer.counter_transfer.all_counts();
+  if (held.mapped().is_last_gate && !all.empty()) all.back().set_is_binding(true);
+  for (const proto::Counts& counts : all) keep_last(now, held.mapped(), counts, unix_ms);
+}
+
+void CounterKeeper::keep_last(Time now, const Held& held, const proto::Counts& counts, uint64_t unix_ms) {
+  proto::KeptCounts last = kept(held.customer->id, counts);
+  last.mutable_deletion()->set_name(held.name);
+  last.mutable_deletion()->set_at_ms(unix_ms);
+  deleted_.push_back({std::move(last), now + node::kLastCountsShownFor});
 }
 
 void CounterKeeper::send(node::Link& to, CustomerId customer, Epoch term, const proto::CountsCopy& part) {
@@ -185,11 +195,7 @@ Time CounterKeeper::poll(Time now, uint64_t unix_ms, bool has_leader) {
   readings_.remove_if([&](Reading& reading) { return answer(now, reading); });
   for (; !deleted_.empty() && now >= deleted_.front().until; deleted_.pop_front())
     deleted_told_ -= deleted_told_ > 0 ? 1 : 0;
-  for (; deleted_told_ < deleted_.size(); ++deleted_told_) {
-    Deleted& deleted = deleted_[deleted_told_];
-    deleted.counts.mutable_deletion()->set_shown_for_s(static_cast<uint32_t>((deleted.until - now) / 1s));
-    tell_leader(deleted.counts);
-  }
+  for (; deleted_told_ < deleted_.size(); ++deleted_told_) tell_leader(deleted_[deleted_told_].counts);
   return held_.empty() && deleted_.empty() ? kNever : turn_at_;
 }
 

@@ -22,7 +22,7 @@ class CounterKeeper {
 
   void on_assign(Customer& customer, const ownership::Term& term);
   void name(const Customer& customer, std::string name) { held_.at(customer.id).name = std::move(name); }
-  void on_deletion(Customer& customer);
+  void on_deletion(Time now, Customer& customer, uint64_t unix_ms);
   void on_drop(Time now, Customer& customer, uint64_t unix_ms);
 
   // Of the kind `flooding`, with a payload.
@@ -43,6 +43,7 @@ class CounterKeeper {
     CopySender sender;
     uint32_t turns_round = 0;  // of its last turn
     Time passed_on{};          // when the copy had come that the leader was last sent
+    bool is_deleted = false;
     bool is_last_gate = false;
   };
   struct Reading {
@@ -67,6 +68,7 @@ class CounterKeeper {
   bool answer(Time now, Reading& reading);
   void take_turn(Time now, Held& held, uint64_t unix_ms, bool has_leader);
   void send(node::Link& to, CustomerId customer, Epoch term, const proto::CountsCopy& part);
+  void keep_last(Time now, const Held& held, const proto::Counts& counts, uint64_t unix_ms);
   void tell_leader(proto::KeptCounts counts);
 
   node::Fabric& fabric_;

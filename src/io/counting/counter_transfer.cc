@@ -1,5 +1,6 @@
 #include "io/counting/counter_transfer.h"
 
+#include "node/counts.h"
 #include "ownership/term.h"
 #include "ownership/timing.h"
 
@@ -8,36 +9,6 @@ namespace {
 
 using ownership::next_term;
 using ownership::term_of;
-
-void raise_drops(google::protobuf::Map<uint32_t, uint64_t>& drops, const auto& other) {
-  for (const auto& [reason, count] : other.drops()) drops[reason] = std::max(drops[reason], count);
-}
-
-void raise(proto::Counts::Circuit& circuit, const proto::Counts::Circuit& other) {
-  if (other.discontinuity_ms() > circuit.discontinuity_ms()) circuit = other;
-  if (other.discontinuity_ms() != circuit.discontinuity_ms()) return;
-  circuit.set_received_packets(std::max(circuit.received_packets(), other.received_packets()));
-  circuit.set_received_bytes(std::max(circuit.received_bytes(), other.received_bytes()));
-  circuit.set_sent_packets(std::max(circuit.sent_packets(), other.sent_packets()));
-  circuit.set_sent_bytes(std::max(circuit.sent_bytes(), other.sent_bytes()));
-  raise_drops(*circuit.mutable_drops(), other);
-}
-
-// Both are readings of the same counters, so the higher is the later. The keys cease to mean anything.
-void raise(proto::Counts& counts, const proto::Counts& other) {
-  if (other.discontinuity_ms() > counts.discontinuity_ms()) counts = other;
-  if (other.discontinuity_ms() != counts.discontinuity_ms()) return;
-  counts.set_forwarded_packets(std::max(counts.forwarded_packets(), other.forwarded_packets()));
-  raise_drops(*counts.mutable_drops(), other);
-  std::map<std::string, proto::Counts::Circuit> by_name;
-  for (const proto::Counts* each : {&std::as_const(counts), &other}) {
-    for (const auto& [key, circuit] : each->circuits())
-      raise(by_name.try_emplace(circuit.name(), circuit).first->second, circuit);
-  }
-  counts.clear_circuits();
-  uint64_t key = 0;
-  for (auto& [name, circuit] : by_name) (*counts.mutable_circuits())[key++] = std::move(circuit);
-}
 
 std::optional<proto::Counts> parsed(bool is_present, const std::string& bytes) {
   proto::Counts counts;
@@ -121,8 +92,8 @@ void CounterTransfer::add(const proto::Counts& counts) {
 // Counts that lack earlier ones have never been shown, and are added up. Of the others each includes all
 // before it, so only the highest counts. That must be no lower than any that was shown: the leader's last
 // reading is not, and neither is the end of an unbroken line of final counts and binding copies.
-bool CounterTransfer::give_up(const proto::EarlierCounts& order) {
-  if (!lacks_term_) return true;
+void CounterTransfer::give_up(const proto::EarlierCounts& order) {
+  if (!lacks_term_) return;
   std::optional<proto::Counts> base = parsed(order.has_last_read(), order.last_read());
   const bool was_read = base.has_value();
   const uint32_t read_term = was_read ? base->last_term() : 0;
@@ -144,17 +115,16 @@ bool CounterTransfer::give_up(const proto::EarlierCounts& order) {
     if (piece.has_lacks_term()) {
       if (piece.first_term() > read_term && (was_read || is_unbroken)) add(piece);
     } else if (base) {
-      raise(*base, piece);
+      node::raise(*base, piece);
     } else if (is_unbroken) {
       base = piece;
     }
   }
   lacks_term_.reset();
   copy_ = {};
-  if (!base) return false;
+  if (!base) return;
   counters_.add(*base, last_term_unix_ms_);
   counters_.note_gap(last_term_unix_ms_);
-  return true;
 }
 
 proto::Counts CounterTransfer::terms() const {
@@ -169,6 +139,12 @@ proto::Counts CounterTransfer::counts() const {
   proto::Counts counts = terms();
   counters_.write(counts);
   return counts;
+}
+
+std::vector<proto::Counts> CounterTransfer::all_counts() const {
+  std::vector<proto::Counts> all = earlier_;
+  if (state_ != State::empty) all.push_back(counts());
+  return all;
 }
 
 void CounterTransfer::discard() {

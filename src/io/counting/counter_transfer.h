@@ -32,8 +32,6 @@ class CounterTransfer {
   void doubt_silent_terms(const ownership::Peers& peers);
 
   void on_order(const proto::EarlierCounts& order);
-  // No more earlier counts will come. False if the counters cannot go on from those that clients were shown.
-  bool give_up(const proto::EarlierCounts& order = {});
   void discard();
 
   // Nothing unless this node counts.
@@ -42,7 +40,11 @@ class CounterTransfer {
   }
   [[nodiscard]] proto::Counts terms() const;  // with no figures
   [[nodiscard]] proto::Counts counts() const;
-  KeptCopy& copy() { return copy_; }  // of another gate's
+  [[nodiscard]] std::vector<proto::Counts> all_counts() const;  // that no successor has; the latest last
+  KeptCopy& copy() { return copy_; }                            // of another gate's
+  [[nodiscard]] proto::Counts copied_counts(Time now) const {
+    return copy_.counts(state_ == State::counting ? began_at_ : now);
+  }
 
   void report_state(proto::GateReport& report) const;
   void report_counts(Time now, proto::GateReport& report) const;
@@ -58,6 +60,7 @@ class CounterTransfer {
   };
 
   void add(const proto::Counts& counts);
+  void give_up(const proto::EarlierCounts& order);  // no more earlier counts will come
   [[nodiscard]] bool follows(const proto::Counts& counts) const;
 
   CircuitCounters& counters_;

@@ -1,5 +1,7 @@
 #include "io/datapath/circuit_counters.h"
 
+#include "node/counts.h"
+
 namespace perch::io {
 namespace {
 
@@ -57,7 +59,7 @@ void CircuitCounters::configure(const config::Router& config, uint64_t unix_ms,
 void CircuitCounters::forget_removed(uint64_t unix_ms) {
   former_rows_.clear();
   for (size_t row = rows(); row > 0 && details_[row - 1].removed_ms != 0;) {
-    if (sum_of(--row) != 0 && unix_ms < details_[row].removed_ms + kShownFor / 1ms) continue;
+    if (sum_of(--row) != 0 && unix_ms < details_[row].removed_ms + node::kLastCountsShownFor / 1ms) continue;
     traffic_.erase(traffic_.begin() + static_cast<ptrdiff_t>(row));
     details_.erase(details_.begin() + static_cast<ptrdiff_t>(row));
     ++layout_;

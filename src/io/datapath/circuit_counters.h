@@ -15,10 +15,6 @@ namespace perch::io {
 
 class CircuitCounters {
  public:
-  // For so long a removed circuit or a deleted customer is still scraped, so that its last packets are
-  // billed.
-  static constexpr Duration kShownFor = 1h;
-
   // Counts belong to a circuit's name, as a series does. A name that is neither in `config` nor among the
   // `disabled` is kept as removed. A new one starts from zero at `unix_ms`.
   void configure(const config::Router& config, uint64_t unix_ms,

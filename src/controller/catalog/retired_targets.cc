@@ -1,0 +1,110 @@
+#include "controller/catalog/retired_targets.h"
+
+#include "config/text.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr uint32_t kKeyBit = 1U << 31;
+static_assert(raw(kMaxCustomerId) < kKeyBit);
+
+// Each is a record in etcd. A backup that is older than so many changes is of little use.
+constexpr size_t kMostCustomers = 10'000;
+
+// The targets that the edits bring to other vendors' PEs, and for whom.
+std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_uses(
+    std::span<const CustomerEdit> edits) {
+  std::multimap<config::ExtendedCommunity, const config::Customer*> uses;
+  for (const auto& [before, after] : edits) {
+    if (after == nullptr || !after->vpn.external) continue;
+    std::vector<config::SharedTarget> earlier;
+    if (before != nullptr && before->vpn.external) earlier = config::targets_used_by(*before);
+    for (const config::SharedTarget& use : config::targets_used_by(*after)) {
+      if (!std::ranges::binary_search(earlier, use.target, {}, &config::SharedTarget::target))
+        uses.emplace(use.target, after);
+    }
+  }
+  return uses;
+}
+
+}  // namespace
+
+bool RetiredTargets::is_key(CustomerId key) { return (raw(key) ^ kKeyBit) <= raw(kMaxCustomerId); }
+
+config::Hold RetiredTargets::for_backup(CustomerId key, const VacatedRecord& record) {
+  return {.id = raw(key) ^ kKeyBit, .name = record.customer, .retired = true, .tenures = record.tenures};
+}
+
+void RetiredTargets::add(CustomerId id, const std::string& customer,
+                         const std::vector<config::Tenure>& tenures) {
+  if (std::ranges::all_of(tenures, [](const config::Tenure& each) { return each.targets.empty(); })) return;
+  const CustomerId key{raw(id) | kKeyBit};
+  VacatedRecord& record = records_[key];
+  record.customer = customer;
+  record.address = Ipv4Address{};
+  record.label = config::Label{};
+  record.is_retired = true;
+  for (const config::Tenure& tenure : tenures) {
+    auto kept = std::ranges::find(record.tenures, tenure.tenant, &config::Tenure::tenant);
+    if (kept == record.tenures.end()) kept = record.tenures.insert(kept, {tenure.tenant});
+    for (const config::SharedTarget& use : tenure.targets) {
+      std::erase_if(kept->targets, [&](const auto& earlier) { return earlier.target == use.target; });
+      kept->targets.push_back(use);
+    }
+  }
+  ledger_.put(keys::vacated(key), record);
+  if (records_.size() <= kMostCustomers) return;
+  const auto oldest = records_.begin()->first != key ? records_.begin() : std::next(records_.begin());
+  ledger_.erase(keys::vacated(oldest->first));
+  records_.erase(oldest);
+}
+
+void RetiredTargets::rename(const std::string& customer, const std::string& from, const std::string& to) {
+  for (const auto& [key, record] : records_) {
+    if (record.customer == customer) rename(key, {{from, to}});
+  }
+}
+
+void RetiredTargets::rename(const std::map<std::string, std::string>& tenants) {
+  for (const auto& [key, record] : records_) rename(key, tenants);
+}
+
+void RetiredTargets::rename(CustomerId key, const std::map<std::string, std::string>& tenants) {
+  VacatedRecord& record = records_.at(key);
+  bool has_changed = false;
+  for (config::Tenure& tenure : record.tenures) {
+    const auto renamed = tenants.find(tenure.tenant);
+    if (renamed == tenants.end()) continue;
+    tenure.tenant = renamed->second;
+    has_changed = true;
+  }
+  if (has_changed) ledger_.put(keys::vacated(key), record);
+}
+
+std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit> edits,
+                                                    const TargetUsers& present) const {
+  const auto uses = new_external_uses(edits);
+  if (uses.empty()) return std::nullopt;
+  for (const auto& [key, record] : records_) {
+    for (const config::Tenure& tenure : record.tenures) {
+      for (const config::SharedTarget& former : tenure.targets) {
+        const auto is_known = [&](const std::string& tenant) {
+          return tenant == tenure.tenant || config::names_customer(former.with, tenant);
+        };
+        for (auto [use, end] = uses.equal_range(former.target); use != end; ++use) {
+          if (is_known(use->second->tenant_or_name())) continue;
+          if (present.is_used_by(former.target, is_known)) break;
+          return {
+              {use->second,
+               {"vpn.external",
+                fmt::format("{} was customer {}'s, which a restore can bring back, and other vendors' PEs "
+                            "know no tenants; give this VPN another target",
+                            config::to_string(former.target), record.customer)}}};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace perch::controller

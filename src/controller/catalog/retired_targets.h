@@ -1,0 +1,40 @@
+#pragma once
+
+// The route targets that customers have given up, once their holds have ended. A restore can bring any of
+// them back, and other vendors' PEs know no tenants. So an `external` VPN is given none that was a
+// stranger's. Then no write that etcd loses can have put a stranger's offices on a backup's target.
+
+#include "config/document.h"
+#include "controller/catalog/target_users.h"
+#include "controller/store/ledger.h"
+#include "controller/store/records.h"
+
+namespace perch::controller {
+
+class RetiredTargets {
+ public:
+  explicit RetiredTargets(Ledger& ledger) : ledger_(ledger) {}
+
+  // Each customer's are stored as a retired label that nobody can have, which release 0.2.1 keeps and
+  // ignores.
+  static bool is_key(CustomerId key);
+  void load(CustomerId key, VacatedRecord record) { records_[key] = std::move(record); }
+  [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
+  static config::Hold for_backup(CustomerId key, const VacatedRecord& record);
+
+  void add(CustomerId id, const std::string& customer, const std::vector<config::Tenure>& tenures);
+  void rename(const std::string& customer, const std::string& from, const std::string& to);
+  void rename(const std::map<std::string, std::string>& tenants);
+
+  // A VPN that still has a customer of the former user's tenant, or of a partner of it, may grow.
+  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
+                                                    const TargetUsers& present) const;
+
+ private:
+  void rename(CustomerId key, const std::map<std::string, std::string>& tenants);
+
+  Ledger& ledger_;
+  std::map<CustomerId, VacatedRecord> records_;
+};
+
+}  // namespace perch::controller
