@@ -81,6 +81,10 @@ inline uint32_t backbone_target_number(const CustomerPlan& customer) {
   return customer.behind_borders && customer.internet_of ? 2'000'000 + *customer.internet_of
                                                          : target_number(customer);
 }
+// That of a group with `one_vpn`, in one site. No reflector asks for it.
+inline uint32_t group_target_number(const CustomerPlan& customer) {
+  return 3'000'000 + customer.index - customer.name.number;
+}
 inline uint32_t backbone_label(const CustomerPlan& customer) { return 500'000 + customer.index; }
 
 constexpr uint64_t route_target(uint32_t number) { return 2ull << 48 | uint64_t{kProviderAs} << 32 | number; }

@@ -80,6 +80,24 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
        {{"name", "to-backbone"}, {"terms", to_backbone}}});
 }
 
+// The member's route lies among the last markers, which no router is sent. It alone has the group's target,
+// and it lacks the customer's own, so the reflectors do not see it either.
+void join_group_vpn(const Plan& plan, const CustomerPlan& customer, json& config) {
+  const std::string target = provider_number(group_target_number(customer));
+  const std::string prefix = fmt::format("{}/32", Ipv4Address{kFirstMarker + kMarkers - 1 - customer.in_site});
+  config["tenant"] = plan.scenario().groups[customer.name.group].name;
+  config["static_routes"].push_back({{"prefix", prefix}});
+  config["vpn"]["import_targets"].push_back(target);
+  config["vpn"]["export_targets"] = json::array();
+  json& terms = config["policies"].back()["terms"];
+  for (json& term : terms)
+    term["set"]["add_communities"].push_back("target:" + provider_number(target_number(customer)));
+  terms.insert(terms.begin(), json{{"name", "member"},
+                                   {"match", {{"prefixes", json::array({prefix})}}},
+                                   {"set", {{"add_communities", json::array({"target:" + target})}}},
+                                   {"action", "accept"}});
+}
+
 json borders(const Plan& plan, uint32_t site) {
   json borders;
   if (plan.border_pairs() > 1) borders["pairs"] = plan.border_pairs();
@@ -164,6 +182,7 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
     config["vpn"]["import_targets"].push_back(internet);
     config["vpn"]["shared_targets"].push_back({{"target", internet}, {"with", json::array({"*"})}});
   }
+  if (plan.scenario().groups[customer.name.group].one_vpn) join_group_vpn(plan, customer, config);
   // The backbone's packets come from the reflectors, also to a customer that has no route of theirs.
   for (PeerIndex reflector = 0; customer.behind_borders && reflector < kReflectors; ++reflector)
     config["vpn"]["tunnel_sources"].push_back(

@@ -69,7 +69,7 @@ Group parse_group(const Value& value, const Scenario& scenario) {
       value, {"group",      "count",   "routes",           "sessions",     "full_feeds", "from_backbone",
               "internet",   "ipv6",    "graceful_restart", "slow_readers", "weight",     "policy_terms",
               "md5",        "bfd",     "bfd_ms",           "hold_s",       "tags",       "rate_kbps",
-              "span_sites", "start_on"});
+              "span_sites", "one_vpn", "start_on"});
   Group group{.name = parse_group_name(fields.required("group"), scenario), .hold_s = scenario.hold_s};
   fields.read("count", group.count, 0, 100'000);
   if (const Value* routes = fields.find("routes")) group.routes = parse_spread(*routes, 1, kMaxRoutes);
@@ -93,6 +93,11 @@ Group parse_group(const Value& value, const Scenario& scenario) {
   fields.read("rate_kbps", group.rate_kbps, 0, UINT32_MAX);
   fields.read("span_sites", group.span_sites, 1, kMaxSites);
   group.span_sites = std::min(group.span_sites, scenario.fleet.sites);
+  if (const Value* one_vpn = fields.find("one_vpn")) {
+    group.one_vpn = one_vpn->choice<bool>({"false", "true"});
+    if (group.one_vpn && scenario.fleet.backbone != Backbone::borders)
+      one_vpn->reject("it needs `backbone: borders`");
+  }
   if (const Value* hosts = fields.find("start_on")) {
     for (const Value& host : hosts->items()) group.start_on.push_back(parse_host(host, scenario));
   }

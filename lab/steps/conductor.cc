@@ -109,6 +109,7 @@ class Conductor {
     if (Result<> done = await("converging", converging); !done) return done;
     if (Result<> released = in_every_site(&Configs::release_holds); !released) return released;
     if (Result<> done = await("converging", converging); !done) return done;
+    if (Result<> done = await("converging", [&](const Progress&) { return missing_members(); }); !done) return done;
 
     const Progress peers = desk_.stage.pulse().peers;
     history_.converge = scheduler().now() - began;
@@ -160,6 +161,26 @@ class Conductor {
     if (missing.empty()) return {};
     return {missing.size(), fmt::format("{} of {} nodes are up, but not {}", daemons.size() - missing.size(),
                                         daemons.size(), to_string(*missing.begin()))};
+  }
+
+  // No peer sees the routes between the members of a group with `one_vpn`, so Perch's own count must do.
+  Backlog missing_members() {
+    const std::vector<Group>& groups = desk_.scenario().groups;
+    if (std::ranges::none_of(groups, &Group::one_vpn)) return {};
+    uint64_t missing = 0;
+    for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
+      const Answer answer = desk_.apis[site].get("/v1/customers");
+      std::map<std::string, uint64_t> routes;
+      for (const Json& each : list(answer.body, "customers"))
+        routes[field<std::string>(each, "name")] = field<uint64_t>(each, "routes");
+      for (const CustomerPlan& customer : desk_.plan.customers_in(site)) {
+        const Group& group = groups[customer.name.group];
+        if (!group.one_vpn || customer.provisioned) continue;
+        const uint64_t wanted = group.count + customer.routes;
+        missing += wanted - std::min(wanted, routes[customer.local_name]);
+      }
+    }
+    return {missing, fmt::format("{} routes between the members of a VPN awaited", grouped(missing))};
   }
 
   Backlog unconverged(const Progress& peers) {
