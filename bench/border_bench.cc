@@ -15,7 +15,7 @@
 #include "bgp/update_writer.h"
 #include "config/borders.h"
 #include "runtime/system.h"
-#include "sandbox/sandbox.h"
+#include "sandbox/copy.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
 
@@ -213,6 +213,24 @@ class Site final : tcp::SegmentSink {
     report("change", changes);
   }
 
+  // Without the stream between the hosts.
+  [[gnu::noinline]] void copy() {
+    are_caches_cold_ = false;
+    const auto sender = shadow_.start_copy();
+    sandbox::CopyReceiver receiver;
+    Duration sending{};
+    Duration receiving{};
+    uint64_t bytes = 0;
+    uint64_t chunks = 0;
+    for (sandbox::CopySender::Chunk chunk; !chunk.last; bytes += chunk.bytes.size(), ++chunks) {
+      sending += time_of([&] { chunk = sender->next(now_, 16 << 10); });
+      receiving += time_of([&] { copies_.push_back(*receiver.add(now_, chunk.bytes)); });
+    }
+    PERCH_CHECK(copies_.back()->summary().routes == shadow_.summary().routes);
+    fmt::print("a copy of {} MB in {} chunks: source {:.3f} s, target {:.3f}\n", bytes / 1'000'000, chunks,
+               to_seconds(sending), to_seconds(receiving));
+  }
+
  private:
   struct Spent {
     Duration owner{};
@@ -346,6 +364,7 @@ class Site final : tcp::SegmentSink {
   Random random_{1};
   sandbox::Sandbox owner_;
   sandbox::Sandbox shadow_;
+  std::vector<std::unique_ptr<sandbox::Sandbox>> copies_;
   std::deque<Peer> peers_;
   std::vector<Table> tables_;
   Frames to_border_;
@@ -362,4 +381,5 @@ int main(int argc, char** argv) {
   site.connect();
   site.send_tables();
   site.churn(std::chrono::seconds(argc > 2 ? std::stoul(argv[2]) : 10));
+  site.copy();
 }

@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/archive.h"
+#include "base/prefetch.h"
 #include "border/paged.h"
 
 namespace perch::border {
@@ -81,6 +82,7 @@ class PackedMap {
       archive(pages_.edit(), bytes_);
       if (archive.ok()) list_heads();
     } else {
+      for (const Page& page : *pages_) prefetch_line(page.content.buffer.get());
       archive(*pages_, bytes_);
     }
   }

@@ -1,5 +1,6 @@
 #include "sandbox/copy.h"
 
+#include "base/prefetch.h"
 #include "routing/copy.h"
 #include "sandbox/seal.h"
 #include "sandbox/snapshot.h"
@@ -18,6 +19,15 @@ constexpr size_t kFramingBytes = 8;                   // at most, around each pa
 constexpr Cost kSlicedByteCost = 30;
 
 using Bulk = border::Border::Bulk;
+
+// A border's pages are about a kilobyte each, and lie all over the heap.
+void prefetch_ahead(const Attachments& left) {
+  constexpr size_t kAhead = 4;
+  constexpr size_t kMostBytes = 1024;
+  if (left.size() <= kAhead) return;
+  const Bytes bytes = left[kAhead].bytes();
+  for (size_t at = 0; at < std::min(bytes.size(), kMostBytes); at += 64) prefetch_line(&bytes[at]);
+}
 
 }  // namespace
 
@@ -51,7 +61,10 @@ struct CopySender::State {
     chunk.reserve(chunk.size() + bytes + state_bytes + kFramingBytes * (count + 4));
     Saver out(chunk);
     out(count);
-    for (; count > 0; --count, left.pop_front()) out(left.front().bytes());
+    for (; count > 0; --count, left.pop_front()) {
+      prefetch_ahead(left);
+      out(left.front().bytes());
+    }
     if (!left.empty()) return false;
     if (config) out(save_config(*std::exchange(config, nullptr)));
     out(std::exchange(snapshot->state, {}));
