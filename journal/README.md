@@ -131,6 +131,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
 | [planning-for-the-failure](planning-for-the-failure.md) | Each shadow and standby is charged with what it would take on, by rack. Placement keeps that even and within `capacity_pps`, and a drain says what would be short. |
 | [public-prefixes-need-a-yes](public-prefixes-need-a-yes.md) | A site with a backbone gives out a public prefix only on its client's word that it has asked the other sites. Claims remain, as a veto. |
+| [room-for-a-border](room-for-a-border.md) | Hosts report each sandbox's CPU time. A border's hosts are kept half idle and keep twice its memory free, and customers leave them for that. |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 | [tagged-records](tagged-records.md) | etcd's records are written in the wire format of protocol buffers, with tags taken from the order of a structure's fields, so that the next release and the last can read them. A checksum follows each. |
 | [tenant-is-identity](tenant-is-identity.md) | Another tenant makes a new customer, by whatever kind of edit. Only `perch rename-tenant` changes it in place, and the history remembers that it did. |

@@ -19,3 +19,11 @@ AES-GCM allows 0.2 s and fresh pages 0.45 s. A source that had any replay to do 
 The receiver names its part of its own window in each `Fetch`, and the source keeps to the lesser. A receiver of 0.2.1 names none, and gets eight chunks as before.
 Where the round trip is over 7 ms, as with `linger_us: 8000`, copies move 512 kB in each. That is 32 MB/s at 16 ms, where they had 40.
 `tests/host/pacer_test.cc` shows a full link and a queue under 10 ms from 0.6 to 10 Gbit/s, in a model. It was not measured on one-core machines.
+
+## What each change gained
+
+| change | |
+| --- | --- |
+| Its own turns, the window, and one copy from each of a border's hosts | Nothing, by themselves: `full-site` with seed 83001 still copied for 9.4 s. The hosts waited for a core 34 to 46% of the time, and the border's own work took the rest. |
+| Fetch a border's pages ahead, as they are a kilobyte each and lie all over the heap | `border_bench`, 359 MB: the source took 0.68 s, and then 0.55. The target takes 0.29, half of it for fresh pages. One run each. |
+| A host that is about to be released begins no copy | Each handover had the former owner start one, as the new owner's journal did not reach back to it. Not measured. |

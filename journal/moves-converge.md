@@ -39,4 +39,4 @@ Three smaller changes go with it. None was measured alone.
 ## What it costs
 
 A customer whose target is the slower has its routes late while it moves. A flood that outruns its target takes up to four times as long to move as if routing stopped.
-Hosts are still placed by packets and sessions, not by the CPU that they spend, so a border can be sent to a host that is slow for it.
+Hosts were still placed by packets and sessions; [room for a border](room-for-a-border.md) changed that.

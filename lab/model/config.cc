@@ -84,7 +84,8 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
 // and it lacks the customer's own, so the reflectors do not see it either.
 void join_group_vpn(const Plan& plan, const CustomerPlan& customer, json& config) {
   const std::string target = provider_number(group_target_number(customer));
-  const std::string prefix = fmt::format("{}/32", Ipv4Address{kFirstMarker + kMarkers - 1 - customer.in_site});
+  const std::string prefix =
+      fmt::format("{}/32", Ipv4Address{kFirstMarker + kMarkers - 1 - customer.in_site});
   config["tenant"] = plan.scenario().groups[customer.name.group].name;
   config["static_routes"].push_back({{"prefix", prefix}});
   config["vpn"]["import_targets"].push_back(target);

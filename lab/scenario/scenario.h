@@ -80,7 +80,7 @@ struct Group {
   uint32_t tags = 0;       // on each circuit; tagged circuits share their VNIs
   uint32_t rate_kbps = 0;  // of each circuit, both ways, with a priority class of a tenth
   uint32_t span_sites = 1;
-  bool one_vpn = false;  // each member has a route to every other in its site
+  bool one_vpn = false;            // each member has a route to every other in its site
   std::vector<NodeName> start_on;  // hosts, in turn; their site is ignored
 
   // The most members that steps add: `provision` numbers them on from `count` and never reuses a number.

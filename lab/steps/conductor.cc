@@ -109,7 +109,8 @@ class Conductor {
     if (Result<> done = await("converging", converging); !done) return done;
     if (Result<> released = in_every_site(&Configs::release_holds); !released) return released;
     if (Result<> done = await("converging", converging); !done) return done;
-    if (Result<> done = await("converging", [&](const Progress&) { return missing_members(); }); !done) return done;
+    if (Result<> done = await("converging", [&](const Progress&) { return missing_members(); }); !done)
+      return done;
 
     const Progress peers = desk_.stage.pulse().peers;
     history_.converge = scheduler().now() - began;

@@ -178,6 +178,7 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   settings.take_new_controllers = watch_controllers(config.file, Role::host);
   limit_memory(config, settings);
   settings.resident_bytes = runtime::resident_bytes;
+  settings.cpu_time = runtime::thread_cpu_time;
   settings.rpki = make_rpki_source();
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();

@@ -92,6 +92,7 @@ class Host final : public node::Member {
   void take_turn(Time start);
   int work_for(Time now, CustomerId id, int most_slices);
   void recover(Time now, CustomerId id, uint32_t allowance);
+  Duration take_cpu_time();
 
   Duration quantum_;  // of one customer's long work
   Channels channels_;
@@ -110,6 +111,7 @@ class Host final : public node::Member {
   uint32_t leaderless_share_ = 0;
   RpkiData rpki_{settings().rpki, surroundings_.rpki};
   Time awake_at_{};
+  Duration cpu_time_{};
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
 };
 
@@ -272,11 +274,14 @@ Time Host::work(Time now, bool liveness_changed) {
 }
 
 void Host::attend_to_due(Time now) {
-  for (const CustomerId id : agenda_.take_due(now)) {
+  const auto& due = agenda_.take_due(now);
+  if (!due.empty()) take_cpu_time();
+  for (const CustomerId id : due) {
     Replica* replica = replicas_.find(id);
     if (replica == nullptr) continue;
     take_queue(now, id, *replica);
     attend(now, id, *replica);
+    replica->charge(take_cpu_time());
     if (!replica->may_go(now)) continue;
     replicas_.fsm(id).resign(now);
     forget(id);
@@ -310,6 +315,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
 }
 
 void Host::take_turn(Time start) {
+  take_cpu_time();
   Time now = network().now();
   // While packets keep the host busy, routing and the journal still get a third of it.
   const Duration since_last_turn = now - std::min(now, busy_since_);
@@ -352,7 +358,8 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
     done_at = network().now();
   } while (++slices < most_slices && done_at - now < quantum_ &&
            (copies ? replica.has_chunk_due(done_at) : replica.is_behind()));
-  if (!copies) replica.charge(done_at - now);
+  const Duration cpu_time = take_cpu_time();
+  if (!copies) replica.charge(cpu_time);
   scheduler_.charge(done_at, id, done_at - now, replica.limits().cpu_percent);
   return slices;
 }
@@ -362,6 +369,13 @@ void Host::recover(Time now, CustomerId id, uint32_t allowance) {
   const Suspect suspect(id);
   recovery_.charge(now, replica.work(now, recovery_.allow(allowance)));
   attend(now, id, replica);
+  replica.charge(take_cpu_time());
+}
+
+// Since the last call.
+Duration Host::take_cpu_time() {
+  const Duration before = std::exchange(cpu_time_, settings().cpu_time ? settings().cpu_time() : Duration{});
+  return cpu_time_ - before;
 }
 
 void Host::measure(Metrics& metrics) {

@@ -116,6 +116,11 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   noticed_learners_.clear();
   for (const proto::Process& learner : order.learners())
     learners_.push_back(Incarnation{learner.incarnation()});
+  const auto has_seat = [&](const ownership::Members& each) {
+    return port_.is_self(each.owner) || (each.shadow && port_.is_self(*each.shadow));
+  };
+  is_leaving_ = std::ranges::any_of(term.earlier, has_seat) && !has_seat(term.members) &&
+                std::ranges::count(learners_, port_.self) == 0;
   std::vector<Incarnation> targets = learners_;
   std::erase(targets, port_.self);
   feed_.set_targets(std::move(targets));
@@ -168,6 +173,11 @@ Time Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                    if (!fetch.first || (is_entitled() && could_follow))
                      return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
+                 },
+                 [&](const CopyFirst&) {
+                   // It is about to be released, unless the latest term has yet to start.
+                   if (!is_leaving_ || fsm_.epoch() < fsm_.latest_term())
+                     follower_.on_message(now, stream, message);
                  },
                  [&](const EndCopy&) { holding_.end_upload(stream); },
                  [&](const auto&) { attend_at = follower_.on_message(now, stream, message); },

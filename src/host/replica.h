@@ -71,7 +71,7 @@ class Replica final : public ownership::ReplicaControl {
   uint32_t work(Time now, uint32_t allowance);
   void copy_chunk(Time now);
 
-  // The host has spent that on it, other than on a copy. The leader places it by the rate.
+  // The host has spent that CPU time on it, other than on a copy. The leader places it by the rate.
   void charge(Duration time) { cpu_time_ += time; }
 
   [[nodiscard]] const sandbox::Sandbox* sandbox() const { return holding_.sandbox(); }
@@ -187,6 +187,7 @@ class Replica final : public ownership::ReplicaControl {
 
   std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
   bool is_shadow_ = false;         // in any of those terms
+  bool is_leaving_ = false;        // it has a seat in an earlier one, and is to have none after that
   std::vector<Incarnation> learners_;
   std::vector<ownership::Notice::Learner> noticed_learners_;  // by the gate's word, since the last Assign
   std::vector<node::Watch> gates_;

@@ -37,6 +37,7 @@ struct Settings {
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 0;              // a host's limit each way, if any
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
+  std::function<Duration()> cpu_time;         // of its thread; without it, a host measures no sandbox
   std::shared_ptr<rpki::Source> rpki;         // hosts only; without it, no origin is verified
 
   // Hosts only; see controller/site/memory_shares.h.

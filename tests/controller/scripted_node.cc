@@ -332,7 +332,8 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   report.set_revision_in_effect(raw(holding.config.revision));
   const auto routes = stage_.routes.find(holding.config.customer.name);
   report.set_routes(routes != stage_.routes.end() ? routes->second : holding.config.customer.expected_routes);
-  report.set_memory_bytes(size_of(holding.config));
+  report.set_memory_bytes(size_of(holding.config) + stage_.extra_bytes[holding.config.customer.name]);
+  report.set_cpu_us_per_s(stage_.cpu_us_per_s[holding.config.customer.name]);
   report.set_sessions(holding.config.customer.neighbours.size() + 2);
   report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);
   report.set_recovering(machine_.now() < holding.recovering_until);

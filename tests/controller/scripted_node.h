@@ -56,6 +56,8 @@ struct Stage {
   std::map<std::string, Time> strangers;          // nodes that the others have tried to meet since then
   std::set<std::string> claim_promotions;         // falsely
   std::map<std::string, uint32_t> packets_per_s;  // by customer
+  std::map<std::string, uint32_t> cpu_us_per_s;   // by customer
+  std::map<std::string, uint64_t> extra_bytes;    // by customer; they take no time to copy
   std::map<std::string, uint32_t> sessions_down;  // by customer
   std::map<std::string, int> solos_stopped;       // by host
   std::set<std::string> of_0_2_0;                 // hosts that have that release, from their next start

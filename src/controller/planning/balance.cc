@@ -57,6 +57,7 @@ void Balance::tick(int64_t unix_s) {
   peak_.tick(cell_, unix_s);
   withdraw_requests();
   review(Seat::gate);
+  review_border_hosts();
   if (hosts_are_copying()) {
     busy_since_.erase(Seat::owner);
   } else {
@@ -135,11 +136,53 @@ void Balance::relieve(const Node& node, const Strain& strain, const LoadSpread& 
     const bool is_worth_it = moved * kNegligiblePart >= spread.mean && narrows(moved, load - spread.lightest);
     const bool is_free = customer->moves.empty() && customer->relieves.empty() && !is_pinned(*customer, node);
     if (!is_free || !(is_worth_it || is_over_capacity)) continue;
-    customer->relieves = node.name();
-    asked_.insert(customer->id);
-    cell_.to_plan.insert(customer->id);
+    ask(*customer, node);
     load -= moved;
     ++asked;
+  }
+}
+
+void Balance::ask(Customer& customer, const Node& node) {
+  customer.relieves = node.name();
+  asked_.insert(customer.id);
+  cell_.to_plan.insert(customer.id);
+}
+
+// A burst of routes passes by itself, but memory that is used stays so.
+void Balance::review_border_hosts() {
+  const BorderHosts hosts(cell_.fleet);
+  const Time now = cell_.now();
+  auto before = std::exchange(border_short_of_cpu_since_, {});
+  for (const auto& [name, node] : std::as_const(cell_.fleet).nodes()) {
+    BorderHosts::Excess excess = node.in_service() ? hosts.excess_of(node) : BorderHosts::Excess{};
+    if (excess.cpu_us_per_s > 0) {
+      const Time since = border_short_of_cpu_since_[name] = before.try_emplace(name, now).first->second;
+      if (now - since < kHostPatience) excess.cpu_us_per_s = 0;
+    }
+    if (excess != BorderHosts::Excess{}) clear_for_border(node, excess);
+  }
+}
+
+// Those that free most go first, so that few need move.
+void Balance::clear_for_border(const Node& host, BorderHosts::Excess excess) {
+  std::vector<std::pair<int64_t, Customer*>> candidates;
+  size_t asked = 0;
+  for (const CustomerId id : host.customers) {
+    Customer& customer = cell_.customers.at(id);
+    asked += customer.relieves == host.name() ? 1 : 0;
+    if (customer.is_border() || !customer.moves.empty() || !customer.relieves.empty() ||
+        is_pinned(customer, host))
+      continue;
+    const Charge& charge = *std::ranges::find(customer.charges, &host, &Charge::node);
+    if (!charge.leaving)
+      candidates.emplace_back(excess.bytes > 0 ? charge.memory : charge.cpu_us_per_s, &customer);
+  }
+  std::ranges::stable_sort(candidates, std::greater(), [](const auto& each) { return each.first; });
+  int64_t left = excess.bytes > 0 ? excess.bytes : excess.cpu_us_per_s;
+  for (const auto& [freed, customer] : candidates) {
+    if (asked++ >= kMostAtOnce || left <= 0 || freed == 0) return;
+    ask(*customer, host);
+    left -= freed;
   }
 }
 

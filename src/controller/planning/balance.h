@@ -7,7 +7,10 @@
 // their shadows and standbys. This only asks for a seat to be vacated; the planner finds the target, and
 // declines if that would be no better off. A node's busiest customer stays: moving it would only move the
 // problem, and it may be a flood.
+//
+// It also asks customers to leave a host that a border needs; see border_hosts.h.
 
+#include "controller/planning/border_hosts.h"
 #include "controller/planning/headroom.h"
 #include "controller/planning/placement.h"
 
@@ -30,6 +33,9 @@ class Balance {
   void withdraw_requests();
   [[nodiscard]] bool hosts_are_copying() const;
   void review(Seat seat);
+  void review_border_hosts();
+  void clear_for_border(const Node& host, BorderHosts::Excess excess);
+  void ask(Customer& customer, const Node& node);
   [[nodiscard]] std::vector<Strain> strains_of(const Node& node, const LoadSpread& spread) const;
   void relieve(const Node& node, const Strain& strain, const LoadSpread& spread);
 
@@ -37,7 +43,8 @@ class Balance {
   PeakWatch peak_;
   Time review_at_{};
   std::map<Seat, std::map<std::pair<std::string, std::string>, Time>>
-      busy_since_;  // then by node and lost rack
+      busy_since_;                                         // then by node and lost rack
+  std::map<std::string, Time> border_short_of_cpu_since_;  // by host
   std::set<CustomerId> asked_;
 };
 

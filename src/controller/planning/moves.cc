@@ -4,6 +4,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "controller/planning/balance.h"
+#include "controller/planning/border_hosts.h"
 #include "controller/planning/headroom.h"
 #include "controller/planning/refills.h"
 #include "controller/planning/repair.h"
@@ -220,10 +221,9 @@ class Review {
     return customer_.relieves == present()[seat]->node && is_quiet_but_for(seat);
   }
 
-  // A border that waited with a copy would keep the other from moving.
   [[nodiscard]] bool should_prepare(Seat seat) const {
     const Node* host = fleet_.running(*present()[seat]);
-    return host && host->wave == Wave::preparing && !customer_.is_border() && is_quiet_but_for(seat) &&
+    return host && host->wave == Wave::preparing && is_quiet_but_for(seat) &&
            customer_.footprint() >= kWorthPreparingBytes;
   }
 
@@ -514,7 +514,12 @@ class Review {
     for (const bool ignores_groups : {false, true}) {
       vacancy.ignores_groups = ignores_groups;
       auto target = choose(customer_, vacancy, fleet_);
-      if (!target || (from && evens_load(customer_, *from, *fleet_.running(*target), primary))) return target;
+      if (!target) return target;
+      const Node& to = *fleet_.running(*target);
+      if (from && BorderHosts(fleet_)
+                      .is_relieved(customer_, seat, *from, to)
+                      .value_or(evens_load(customer_, *from, to, primary)))
+        return target;
     }
     return fail("no node has less load");
   }

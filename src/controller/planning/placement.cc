@@ -1,5 +1,6 @@
 #include "controller/planning/placement.h"
 
+#include "controller/planning/border_hosts.h"
 #include "controller/planning/headroom.h"
 #include "controller/site/better_paths.h"
 #include "controller/site/site_format.h"
@@ -39,6 +40,9 @@ constexpr double kShadowSlack = 4;
 // A border sends the Internet's table just when the customers that take it are busiest, and for a site's 25
 // it needs as much CPU as two of them.
 constexpr int64_t kTablesLikeABorder = 2;
+
+// Differences between hosts that are less busy than this are mostly noise, and count for less.
+constexpr double kNotableCpuUsPerS = 100'000;
 
 constexpr double kExcessiveShare = 1.15;
 
@@ -122,7 +126,9 @@ class Search {
         vacancy_(vacancy),
         fleet_(fleet),
         footprint_(customer.footprint()),
-        load_(customer.load(role_for(vacancy.seat))) {
+        load_(customer.load(role_for(vacancy.seat))),
+        cpu_us_per_s_(customer.cpu_us_per_s(vacancy.seat)),
+        border_hosts_(fleet) {
     Company company = vacancy.company;
     for (const Seat seat : kSeats) {
       const Node* node = seat != vacancy.seat && company[seat] ? fleet.find(company[seat]->node) : nullptr;
@@ -243,6 +249,7 @@ class Search {
     bool lacks_headroom = false;
     int rack_risk = 0;
     bool meets_other_border = false;
+    BorderHosts::Excess crowds_a_border;
     bool needs_copy = false;
     size_t distance_of_group = 0;
     size_t new_switches = 0;
@@ -260,6 +267,7 @@ class Search {
     double arriving = 0;
     double load = 0;
     double sessions = 0;
+    double cpu_us_per_s = 0;
     double seats = 0;
     int partners = 0;  // that have shadows of the owner's
     double lightest = std::numeric_limits<double>::max();
@@ -282,6 +290,7 @@ class Search {
             .lacks_headroom = lacks_headroom(node, means),
             .rack_risk = risk,
             .meets_other_border = meets_other_border(customer_, &node),
+            .crowds_a_border = border_hosts_.excess_with(customer_, vacancy_.seat, node),
             .needs_copy = !is_gate && customer_.replica(node.process()) == nullptr,
             .distance_of_group = distance_of_group(node, means),
             .new_switches = is_gate ? new_switches(node, means) : 0,
@@ -433,6 +442,7 @@ class Search {
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
       means.load += (load_on(*node) + static_cast<double>(load_)) / count;
       means.sessions += static_cast<double>(node->usage.sessions + customer_.sessions()) / count;
+      means.cpu_us_per_s += static_cast<double>(node->usage.cpu_us_per_s + cpu_us_per_s_) / count;
       means.seats += seats_on(*node) / count;
       if (vacancy_.seat == Seat::shadow && owner_ && load_on(*node) > 0) ++means.partners;
       means.lightest = std::min(means.lightest, load_on(*node));
@@ -454,7 +464,7 @@ class Search {
   }
 
   // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory,
-  // a busy customer by load, and the many that are neither by their sessions.
+  // a busy customer by load and CPU time, and the many that are neither by their sessions.
   [[nodiscard]] double cost(const Node& node, const Means& means) const {
     const auto growth = [](auto used, auto added, double mean) {
       return static_cast<double>(2 * used + added) * static_cast<double>(added) / (mean * mean);
@@ -469,6 +479,7 @@ class Search {
     // A small copy has a lane of its own, and waits for no large one.
     if (footprint_ >= kSmallBytes) cost += growth(node.usage.arriving, footprint_, means.arriving);
     cost += growth(node.usage.sessions, customer_.sessions(), means.sessions);
+    cost += growth(node.usage.cpu_us_per_s, cpu_us_per_s_, std::max(means.cpu_us_per_s, kNotableCpuUsPerS));
     const Process* gate = vacancy_.company.gate;
     const bool shares_gate = vacancy_.seat == Seat::owner && gate && load_with(node, gate->node) > 0;
     return shares_gate ? cost * kSharedGateDiscount : cost;
@@ -513,6 +524,8 @@ class Search {
   const Fleet& fleet_;
   int64_t footprint_;
   int64_t load_;
+  int64_t cpu_us_per_s_;
+  BorderHosts border_hosts_;
   std::vector<const Node*> others_;
   const Node* owner_ = nullptr;
   bool uses_groups_ = false;

@@ -75,6 +75,15 @@ struct Customer : ObservedState, PlannerState {
   [[nodiscard]] int64_t footprint() const;
   [[nodiscard]] int64_t table_bytes() const;  // the same, at its gate and at its standby
 
+  // What its hosts keep free beside that, if they can. A border grows with its site, and while it is copied
+  // it holds the pages that change twice, and as much journal as its own size.
+  [[nodiscard]] int64_t reserved_bytes() const { return is_border() ? 2 * footprint() : 0; }
+
+  // What it costs the host with that seat. A border's shadow must be able to do its owner's work.
+  [[nodiscard]] int64_t cpu_us_per_s(Seat seat) const {
+    return seat == Seat::owner || is_border() ? cpu_at_owner : cpu_at_shadow;
+  }
+
   // Packets a second, for a node of that role that serves it. Never zero.
   [[nodiscard]] int64_t load(Role role) const;
 

@@ -22,6 +22,8 @@ struct Usage {
   int64_t memory = 0;
   int64_t arriving = 0;  // of `memory`, still to be copied here
   int64_t leaving = 0;   // of `memory`, on its way elsewhere
+  int64_t reserved = 0;  // beyond `memory`, for its borders
+  int64_t cpu_us_per_s = 0;
   int64_t load = 0;
   int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;

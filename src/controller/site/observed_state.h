@@ -65,6 +65,8 @@ struct ObservedState {
 
   Time active_since = Time::min();
   Traffic traffic;
+  int64_t cpu_at_owner = 0;  // in microseconds a second, as of the same time
+  int64_t cpu_at_shadow = 0;
   uint64_t routes = 0;   // by its owner, as of the same time; none for a border
   Traffic peak_traffic;  // when the site was last at its busiest; see planning/headroom.h
 

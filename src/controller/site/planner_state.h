@@ -45,6 +45,8 @@ struct Errand {
 struct Charge {
   Node* node = nullptr;
   int64_t memory = 0;
+  int64_t reserved = 0;
+  int64_t cpu_us_per_s = 0;
   bool arriving = false;
   bool leaving = false;
   bool shadow = false;

@@ -17,6 +17,8 @@ void apply(const Charge& charge, int64_t sign) {
   usage.memory += sign * charge.memory;
   if (charge.arriving) usage.arriving += sign * charge.memory;
   if (charge.leaving) usage.leaving += sign * charge.memory;
+  usage.reserved += sign * charge.reserved;
+  usage.cpu_us_per_s += sign * charge.cpu_us_per_s;
   usage.load += sign * charge.load;
   if (charge.load != 0) usage.customers += sign;
   if (charge.load >= kLargeLoad) add_to(usage.large_loads, charge.load, sign);
@@ -61,7 +63,11 @@ std::vector<Charge> charges_of(const Customer& customer, Fleet& fleet) {
       charge.arriving = stays && !customer.has_copy(node->process());
       charge.leaving = !stays;
     }
-    if (stays) charge.sessions = customer.sessions();
+    if (stays) {
+      charge.sessions = customer.sessions();
+      charge.reserved = customer.reserved_bytes();
+      charge.cpu_us_per_s = customer.cpu_us_per_s(is(owner, *node) ? Seat::owner : Seat::shadow);
+    }
     charge.border = customer.is_border() && (stays || is(gate, *node));
     charge.shadow = is(shadow, *node) && !is(owner, *node);
     if (is(owner, *node) || is(gate, *node)) charge.load = customer.load(node->record.role);
@@ -145,6 +151,12 @@ void measure_traffic(Customer& customer, Time now) {
   traffic.at_owner = std::max<int64_t>(least.at_owner, at_owner ? at_owner->packets_per_s() : 0);
   traffic.at_gate =
       std::max<int64_t>({least.at_gate, traffic.at_owner, at_gate ? at_gate->packets_per_s() : 0});
+
+  // A host's first figures are of its catching up.
+  if (!at_owner || !is_traffic_measured(customer, now)) return;
+  customer.cpu_at_owner = at_owner->cpu_us_per_s();
+  if (const Process* shadow = customer.standing_shadow(); shadow && customer.in_step(*shadow))
+    customer.cpu_at_shadow = customer.replica(*shadow)->cpu_us_per_s();
 }
 
 }  // namespace perch::controller

@@ -18,9 +18,9 @@ std::vector<uint32_t> switches_of(const config::Customer& config);
 // Keeps the gates' `switches` right. It costs nothing unless the customer's gate or config has changed.
 void charge_switches(Customer& customer, Fleet& fleet);
 
-// Sets the customer's `traffic` from the reports. A new owner or gate has measured nothing at first, so until
-// is_traffic_measured() the figures only rise. Otherwise a drain would take a node that it has just filled
-// for idle.
+// Sets the customer's `traffic` and CPU time from the reports. A new owner or gate has measured nothing at
+// first, so until is_traffic_measured() the figures only rise. Otherwise a drain would take a node that it
+// has just filled for idle.
 void measure_traffic(Customer& customer, Time now);
 bool is_traffic_measured(const Customer& customer, Time now);
 
