@@ -24,6 +24,10 @@ The small runs overstate what sessions cost, as they have all 2,400. With border
 
 **The fix is capacity:** cheaper route changes at the hosts. A later End-of-RIB would break the 120 s ([rule 4](../docs/restarts.md)).
 
+**Behind borders the budget is no longer a cause.** A restarted border divides what each reflector has yet to get by the time until 5 s before its End-of-RIB, and sends at that pace if it is above its share.
+A table of 150 s of the share would have lost about half its routes, and now arrives whole, at about twice the share (`BudgetOfA.GivesWayByAsLittleAsAReplacementsTableNeedsToPrecedeEndOfRib`).
+Hosts that need over 75 s to read their tables still lose routes, and so does direct peering, whose budget the hosts keep.
+
 **Played again** on 32 cores that ran nothing else, with direct peering and the seed that had failed, once each. 0.2.1 and adb467ed both passed: they withdrew no route, lost no packet, and recovered after 57.5 and 58.5 s.
 The busiest second had 400,475 and 400,905 updates. That bears out the first row, and says nothing of a busy machine, so it stays open.
 

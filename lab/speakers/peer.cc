@@ -2,6 +2,7 @@
 
 #include "lab/speakers/backbone_reflector.h"
 #include "lab/speakers/customer.h"
+#include "wire/icmp.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
 
@@ -70,6 +71,12 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
   if (packet.protocol == wire::Protocol::icmpv6) return on_solicitation(packet);
   if (!has_address(packet.destination)) return;
   if (packet.protocol == wire::Protocol::tcp) on_segment(now, packet);
+  if (auto ping = packet.protocol == wire::Protocol::icmp ? wire::parse_icmp(packet) : std::nullopt;
+      ping && ping->kind == wire::kEchoRequest.ipv4 && is_reflector(index_)) {
+    ping->kind = wire::kEchoReply.ipv4;
+    const wire::IpHeader header{packet.destination, packet.source, wire::Protocol::icmp, 64};
+    wire::write_icmp(wire::add_ip_frame(link_, link_.hop(), header, ping->size()), header, *ping);
+  }
   if (packet.protocol == wire::Protocol::udp && session_.running() != Running::killed &&
       traits_of_peer(plan_, index_).bfd) {
     const auto control = wire::parse_bfd(packet);

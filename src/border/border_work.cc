@@ -100,7 +100,12 @@ void Border::send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allo
   // Only a renewal holds a feed. It follows the sibling's restart too, so the other half is usually idle.
   const bool has_both_shares =
       lane == Lane::held && rib_.is_feeding(peer.address()) && sibling_.borrow_share(context.now);
-  const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / (has_both_shares ? 1 : 2), 1)};
+  const uint64_t share = site().recovery_updates_per_s / (has_both_shares ? 1 : 2);
+  // End-of-RIB would withdraw the live routes that are left, and they would then be sent all the same.
+  uint64_t needed = 0;
+  for (const Ipv4Address address : outside_)
+    needed += restart_.active() ? peers_.at(address).peer.least_pace(context.now, rib_) : 0;
+  const Rate pace{std::max({share, needed, uint64_t{1}})};
   const size_t most = std::min(kPacedPrefixes, pace.per_s / 10 + 1);
   pace_.charge(context.now, pace, peer.send_updates(context, lane, allowance, most));
   if (pace_.is_ready(context.now, pace)) return;
@@ -150,11 +155,19 @@ void Border::advance_restart(Time now) {
                      return peers_.at(address).peer.may_hold_stale_routes() || rib_.is_feeding(address) ||
                             (paused_until_ != kNever && rib_.has_updates(address));
                    }));
-  if (progress() != before) {
-    for_each_peer([&](Peer& peer) {
-      // B's offer is what carries the site through a blackout, and an OPEN cannot be amended.
-      if (!restart_.active() && id_ == config::BorderId::b) peer.renew_offer();
-    });
+  if (progress() != before) for_each_peer([](Peer& /*peer*/) {});
+  if (!restart_.active() && id_ == config::BorderId::b) renew_offers_by_ = now + retention::kPromise;
+}
+
+// B's offer is what carries the site through a blackout, and an OPEN cannot be amended. A renewal makes our routes
+// stale, and a peer deletes those if we are lost. So it waits while the sibling's are stale too, which has no share
+// to lend until then.
+void Border::renew_offers_if_due(Time now) {
+  if (now < renew_offers_by_ && sibling_.session().established() != nullptr && !sibling_.borrow_share(now)) return;
+  renew_offers_by_ = kNever;
+  for (const Ipv4Address address : outside_) {
+    peers_.at(address).peer.renew_offer();
+    update_status(address);
   }
 }
 

@@ -298,7 +298,7 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   refresh_at_ = kNever;
   owes_end_of_rib_ = true;
   awaits_restart_ = context.restart.active();
-  fed_targets_ = ended_targets_ = 0;
+  sent_prefixes_ = fed_targets_ = ended_targets_ = 0;
   has_fallen_silent_ = false;
   has_short_offer_ = channel.graceful() && continues_predecessor(context);
   // Until End-of-RIB for them, the memberships of its last session count too.

@@ -95,6 +95,8 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] bool can_send_updates(const Rib& rib, Lane lane) const;
   size_t send_updates(PeerContext& context, Lane lane, Cost allowance, size_t most_prefixes);
+  // The prefixes a second at which it would have its table just before End-of-RIB is forced.
+  [[nodiscard]] uint64_t least_pace(Time now, const Rib& rib) const;
   [[nodiscard]] bool can_send_end_of_rib(const Rib& rib, const Restart& restart) const;
   void send_end_of_rib(PeerContext& context);
   void send_membership(Time now, Target target, bool is_announced) {
@@ -162,7 +164,7 @@ class Peer {
                      apart_at_, dead_routes_, is_apart_, is_doubted_, is_told_);
     archive.advisory(unusable_, aged_rds_);
     archive(aged_rds_.told());
-    archive.advisory(bytes_to_receipt_);
+    archive.advisory(bytes_to_receipt_, sent_prefixes_);
     archive.require(session_.established() != nullptr ||
                     (aged_rds_.told().empty() && !aged_rds_.is_heeded() && !owes_end_of_rib_ &&
                      !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ && !is_held() &&
@@ -240,6 +242,7 @@ class Peer {
   Time apart_at_ = kNever;  // while a site's border is joined, but not in step
   std::optional<DeadRoutes> dead_routes_;
   std::optional<uint64_t> bytes_to_receipt_;
+  uint64_t sent_prefixes_ = 0;  // in this session
   std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
   std::optional<config::PeerRole> role_;    // none for a client
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed

@@ -39,7 +39,16 @@ size_t Peer::send_updates(PeerContext& context, Lane lane, Cost allowance, size_
                               ? context.rib.pull_held(context.now, address(), limit, messages)
                               : context.rib.pull(address(), limit, messages, due_withdrawals_.paced());
   if (!messages.empty()) channel.write(context.now, messages);
+  sent_prefixes_ += prefixes;
   return prefixes;
+}
+
+// A route that is sent twice makes the rest seem less, so for the last of the time there is no limit.
+uint64_t Peer::least_pace(Time now, const Rib& rib) const {
+  if (!is_reflector() || !owes_end_of_rib_ || !may_hold_stale_routes()) return 0;
+  const uint64_t table = rib.counts(address()).advertised;
+  const int64_t left_s = (end_of_rib_by_ - kDeliveryTime - now) / 1s;
+  return left_s > 0 ? (table - std::min(table, sent_prefixes_)) / left_s : table;
 }
 
 // ---- Dead routes

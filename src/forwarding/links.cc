@@ -148,11 +148,11 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
   if (packet.protocol == wire::Protocol::tcp) {
     listener.on_segment(interfaces_->session_circuit(in, packet), packet);
   } else if (const auto probe = in.core ? wire::probe_in_tunnel(packet) : std::nullopt) {
-    on_probe_reply(now, *probe);
+    on_probe_reply(now, *probe, listener);
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
   } else if (packet.protocol == wire::Protocol::icmp) {
-    if (in.core) on_probe_reply(now, packet);
+    if (in.core) on_probe_reply(now, packet, listener);
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
   } else if (wire::is_router_solicitation(packet)) {
@@ -160,10 +160,11 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
   }
 }
 
-void Links::on_probe_reply(Time now, const wire::IpPacket& packet) {
+void Links::on_probe_reply(Time now, const wire::IpPacket& packet, LinkListener& listener) {
   const auto reply = wire::parse_icmp(packet);
   if (!reply) return;
   const Ipv4Address from = packet.source.v4();
+  if (reply->kind == wire::kEchoReply.ipv4) return listener.on_answer_to_ping(from);
   if (from == interfaces_->core_address()) return gateways_.on_returned(*reply, neighbours_);
   doubted_pes_.on_reply(from);
   if (wire::purpose_of(*reply) == wire::ProbeFor::routing) pes_.on_reply(now, from, reply->body);

@@ -50,6 +50,7 @@ class LinkView {
 class LinkListener : public LinkView {
  public:
   virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
+  virtual void on_answer_to_ping(Ipv4Address /*pe*/) {}
   virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
   // `by_packet`: the neighbour said so, as opposed to falling silent.
   virtual void on_bfd(const routing::Adjacency& neighbour, bool up, bool by_packet) = 0;
@@ -102,6 +103,7 @@ class Links {
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
     pes_.poll(now, in_table, *interfaces_, neighbours_, out);
   }
+  void ping(Time now, Ipv4Address pe, wire::FrameSink& out) { ping_pe(now, pe, *interfaces_, neighbours_, out); }
   void note_own_fault(Time fault) { pes_.note_own_fault(fault); }
   [[nodiscard]] const PeWatch& pes() const { return pes_; }
   void probe_doubted_pes(Time now, std::span<const Ipv4Address> doubted, const routing::RemotePes& in_table,
@@ -179,7 +181,7 @@ class Links {
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                  wire::FrameSink& out, LinkListener& listener);
-  void on_probe_reply(Time now, const wire::IpPacket& packet);
+  void on_probe_reply(Time now, const wire::IpPacket& packet, LinkListener& listener);
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
   void on_bfd_packet(Time now, BfdPeer& peer, const wire::BfdPacket& packet, LinkListener& listener);
   void adopt_bfd(Time now, BfdPeer& peer, const fib::BfdEntry& entry, LinkListener& listener);

@@ -14,15 +14,28 @@ constexpr uint8_t kProbesUntilSilent = 6;
 // A reflector may hold routes from before a fault for 112 s, and we may outlast that reflector by 115 s.
 constexpr Duration kFaultMatters = 230s;
 
+std::optional<wire::Hop> hop_toward(Time now, Ipv4Address pe, uint64_t attempt, const Interfaces& interfaces,
+                                    Neighbours& neighbours) {
+  const auto flow = static_cast<uint32_t>(mix(uint64_t{pe.value} << 8 ^ attempt));
+  const auto neighbour = core_neighbour(interfaces, neighbours, pe, flow);
+  if (!neighbour) return std::nullopt;
+  const auto hop = neighbours.hop_to(interfaces.core(), IpAddress::from(*neighbour));
+  if (!hop) neighbours.resolve(now, interfaces.core(), IpAddress::from(*neighbour));
+  return hop;
+}
+
 }  // namespace
+
+// With no body its reply would be all zeros, for which routers do not agree on the checksum.
+void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out) {
+  if (const auto hop = hop_toward(now, pe, now.time_since_epoch().count(), interfaces, neighbours))
+    wire::add_probe_frame(out, *hop, interfaces.core_address(), pe, {wire::kEchoRequest.ipv4, wire::kPingOfPe, bytes_of("perch")});
+}
 
 void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,
               const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out) {
-  const auto flow = static_cast<uint32_t>(mix(uint64_t{pe.value} << 8 | attempt));
-  const auto neighbour = core_neighbour(interfaces, neighbours, pe, flow);
-  if (!neighbour) return;
-  const auto hop = neighbours.hop_to(interfaces.core(), IpAddress::from(*neighbour));
-  if (!hop) return neighbours.resolve(now, interfaces.core(), IpAddress::from(*neighbour));
+  const auto hop = hop_toward(now, pe, attempt, interfaces, neighbours);
+  if (!hop) return;
   const wire::PeProbe probe(pe);
   const wire::IcmpMessage request = probe.message(purpose);
   wire::add_probe_frame(out, *hop, interfaces.core_address(), pe, request);

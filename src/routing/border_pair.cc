@@ -22,6 +22,8 @@ constexpr seconds kWalkIntervalInARevisit = 1s;
 constexpr size_t kMostRds = 1024;
 constexpr config::RouteDistinguisher kOtherRds{UINT64_MAX};
 constexpr size_t kMostListed = 8192;  // these too are saved in one step
+constexpr size_t kMostPinged = 256;   // and these are pinged in one
+constexpr int kPingsInADoubt = 5;
 
 constexpr Cost kSliceCost = 200 * kMicrosecond;
 constexpr Cost kVisitCost = 20;
@@ -154,6 +156,12 @@ class BorderPair::Change {
     if (!is_other_in_use()) return !is_in_doubt(own_);
     return table_.paths[other_stored_].verdict.kind == Verdict::Kind::silent_next_hop &&
            hop_of(own_).address != hop_of(other_stored_).address;
+  }
+
+  [[nodiscard]] Time hold_ends_at(PathId path, uint16_t hold) const {
+    const bool leads_elsewhere = reason_of(hold) == Reason::stands_in && other_stored_ != kNoPath &&
+                                 hop_of(path).address != hop_of(other_stored_).address;
+    return pair_.end_of_hold(side_, hold, leads_elsewhere ? std::optional(hop_of(path).address.v4()) : std::nullopt);
   }
 
   void end_hold() {
@@ -361,7 +369,7 @@ class BorderPair::Change {
 
   Held<PathId> with_hold(PathId path, uint16_t hold) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
-    pair_.release_at_ = std::min(pair_.release_at_, pair_.end_of_hold(side_, hold));
+    pair_.release_at_ = std::min(pair_.release_at_, hold_ends_at(path, hold));
     pair_.list(prefix_);
     return table_.paths.held_back(path, hold);
   }
@@ -402,10 +410,30 @@ void BorderPair::note_lost_peer(PeerId border) {
   if (may_have_holds()) release_at_ = now_;
 }
 
-// The withdrawals of a border that has lost a peer are unlikely to be the route's own.
-Time BorderPair::end_of_hold(size_t side, uint16_t hold) const {
-  const bool is_cut_short = reason_of(hold) == Reason::stands_in && has_lost_a_peer(side);
-  return end_of(hold, now_) - (is_cut_short ? kLongestLag - kLongestDoubt : 0s);
+// The withdrawals of a border that has lost a peer are unlikely to be the route's own. And a route may have been
+// withdrawn because its PE has died, so one that keeps packets from another PE must show that it lives.
+Time BorderPair::end_of_hold(size_t side, uint16_t hold, std::optional<Ipv4Address> pe) {
+  const Time whole = end_of(hold, now_);
+  const Time cut_short = whole - (kLongestLag - kLongestDoubt);
+  if (reason_of(hold) == Reason::stands_in && has_lost_a_peer(side)) return cut_short;
+  if (!pe) return whole;
+  if (pinged_.size() >= kMostPinged && !pinged_.contains(*pe)) return cut_short;
+  PingedPe& pinged = pinged_[*pe];
+  const Time end = std::clamp(pinged.trusted_until, cut_short, whole);
+  pinged.kept_until = std::max(pinged.kept_until, end + kLongestDoubt);
+  return end;
+}
+
+std::vector<Ipv4Address> BorderPair::take_pes_to_ping(Time now) {
+  std::erase_if(pinged_, [&](const auto& each) { return each.second.kept_until <= now; });
+  ping_at_ = now + kLongestDoubt / kPingsInADoubt;
+  std::vector<Ipv4Address> pes;
+  for (const auto& [pe, unused] : pinged_) pes.push_back(pe);
+  return pes;
+}
+
+void BorderPair::note_answer(Time now, Ipv4Address pe) {
+  if (const auto found = pinged_.find(pe); found != pinged_.end()) found->second.trusted_until = now + kLongestDoubt;
 }
 
 bool BorderPair::outvote_stale(PeerId peer) {
@@ -521,9 +549,9 @@ void BorderPair::release_slice(TableState& table) {
       planned += kComparisonCost;
       table.spent += kComparisonCost;
       list(prefix);
-      if (const Time end = end_of_hold(side_of(name.peer), hold);
-          end > now_ && !sides_[side_of(name.peer)].is_released &&
-          !Change(*this, table, writer, prefix, name).is_hold_needless()) {
+      const Change change(*this, table, writer, prefix, name);
+      if (const Time end = change.hold_ends_at(path, hold);
+          end > now_ && !sides_[side_of(name.peer)].is_released && !change.is_hold_needless()) {
         release_at_ = std::min(release_at_, end);
         return;
       }

@@ -33,6 +33,12 @@ class BorderPair {
 
   void note_lost_peer(PeerId border);
 
+  // See Table::take_pes_to_ping().
+  [[nodiscard]] Time ping_at() const { return pinged_.empty() ? kNever : ping_at_; }
+  std::vector<Ipv4Address> take_pes_to_ping(Time now);
+  [[nodiscard]] bool pings(Ipv4Address pe) const { return pinged_.contains(pe); }
+  void note_answer(Time now, Ipv4Address pe);
+
   // See Table::outvote_stale().
   bool outvote_stale(PeerId peer);
 
@@ -42,6 +48,7 @@ class BorderPair {
   template <class Archive>
   void fields(Archive& archive) {
     archive(sides_, rds_, position_, release_at_, now_, lost_, held_, are_all_listed_, has_overflowed_);
+    archive.advisory(pinged_, ping_at_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -92,9 +99,15 @@ class BorderPair {
     }
   };
 
+  // The PE of a stand-in for a copy that leads elsewhere.
+  struct PingedPe {
+    Time trusted_until{};
+    Time kept_until{};
+  };
+
   [[nodiscard]] size_t side_of(PeerId peer) const { return peer == sides_[0].peer ? 0 : 1; }
   [[nodiscard]] bool has_lost_a_peer(size_t side) const { return now_ < sides_[side].lacks_a_peer_until; }
-  [[nodiscard]] Time end_of_hold(size_t side, uint16_t hold) const;
+  Time end_of_hold(size_t side, uint16_t hold, std::optional<Ipv4Address> pe);
   void expire_paces();
   Paces* find_paces(config::RouteDistinguisher rd);
   Paces& note_paces(config::RouteDistinguisher rd);
@@ -109,6 +122,8 @@ class BorderPair {
   Time release_at_ = kNever;        // when the next begins
   Time now_{};
   std::optional<LostBorder> lost_;
+  std::map<Ipv4Address, PingedPe> pinged_;
+  Time ping_at_{};
 
   // Nearly every change makes a short hold, so a walk goes by this list of the prefixes that may have one.
   // While it lacks some, the walk goes through the whole table and makes the list anew.

@@ -86,6 +86,11 @@ class Table {
   Time review_borders(Time now, std::array<PeerId, 2> peers);
   // That border has lost a peer outside the site, or has given up its stale routes.
   void note_lost_peer_of(PeerId border);
+  // A withdrawn copy goes on standing in for one by another PE only while its own answers these.
+  [[nodiscard]] Time ping_at() const;
+  std::vector<Ipv4Address> take_pes_to_ping(Time now);
+  [[nodiscard]] bool pings(Ipv4Address pe) const;
+  void note_answer_of(Time now, Ipv4Address pe);
   // Whether all of a lost peer's stale routes may be flushed, as another is in step. For a border work()
   // finds that out, and otherwise removes those that may; see lost_border.h.
   bool outvote_stale(PeerId peer);

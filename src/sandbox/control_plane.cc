@@ -238,6 +238,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
       links_.probe_doubted_pes(now_, speaker_.doubted_pes(), plane_.table_.remote_pes(), *this);
       speaker_.set_dark_pes(now_, links_.doubted_pes().dark());
     }
+    if (plane_.table_.ping_at() <= now_) {
+      for (const Ipv4Address pe : plane_.table_.take_pes_to_ping(now_)) links_.ping(now_, pe, *this);
+    }
     poll_links();
     with_bgp([&](auto& bgp) { bgp.poll(now_, *this); });
   }
@@ -264,6 +267,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
                      &plane_.checks_);
     });
   }
+
+  void on_answer_to_ping(Ipv4Address pe) override { plane_.table_.note_answer_of(now_, pe); }
 
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
     with_bgp([&](auto& bgp) { bgp.on_resolved({circuit, neighbour}); });

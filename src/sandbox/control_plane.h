@@ -101,7 +101,7 @@ class ControlPlane {
 
   [[nodiscard]] Time links_deadline() const {
     return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
-                     links_.pes().next_deadline(table_.remote_pes()),
+                     links_.pes().next_deadline(table_.remote_pes()), table_.ping_at(),
                      links_.doubted_pes().next_deadline(speaker_.has_doubted_pes())});
   }
   [[nodiscard]] Time bgp_deadline() const {

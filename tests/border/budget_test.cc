@@ -123,6 +123,19 @@ TEST_F(BudgetOfB, AReflectorThatStaysAwayFromARenewalLaterGetsEveryRoute) {
   EXPECT_EQ(reflector().announced_by_end_of_rib, kRoutes + kFewRoutes);
 }
 
+// At the budget, the table would take 150 s.
+TEST_F(BudgetOfA, GivesWayByAsLittleAsAReplacementsTableNeedsToPrecedeEndOfRib) {
+  replace(1s, {.clients = {{office, 0s, {}, {target(1)}}, {bystander, 0s, {}, {target(2)}}}});
+  run_for(4s);
+  announce(office, 1, {{target(1)}}, 0x20000, 4 * kRoutes);
+  send_tables();
+  size_t most = watch(30s);
+  move();
+  most = std::max(most, watch(50s));
+  EXPECT_EQ(reflector().announced_by_end_of_rib, 5 * kRoutes + kFewRoutes);
+  EXPECT_LE(most, 5 * kRoutes / 70 * 5 / 4);
+}
+
 TEST_F(BudgetOfA, HoldsForTheWithdrawalsOfARestartedClient) {
   restart_office_with_no_routes();
   const size_t most = watch(10s);

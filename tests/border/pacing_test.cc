@@ -118,6 +118,18 @@ TEST_F(PacingOfBoth, BRenewsItsOfferWithTheShareThatADoesNotNeed) {
   EXPECT_LE(replace_b_and_then_a(0s), 18s);
 }
 
+// A second loss of both would otherwise find no copy of some routes that is not stale.
+TEST_F(PacingOfBoth, ButNotBeforeAHasSentItsTable) {
+  const uint64_t resets = seen_outside(1)["resets"];
+  for (Router* border : {borders[1], borders[0]}) {
+    border->crash();
+    replace_border(border, 0s);
+    run_for(5s);
+  }
+  ASSERT_TRUE(run_until([&] { return seen_outside(1)["resets"] == resets + 2; }, 30s));
+  EXPECT_EQ(seen_outside(0)["stale"], 0);
+}
+
 TEST_F(PacingOfBoth, AndWithOnlyItsOwnWhileARestarts) { EXPECT_GE(replace_b_and_then_a(9s), 19s); }
 
 }  // namespace

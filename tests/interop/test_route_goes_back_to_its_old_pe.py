@@ -71,7 +71,6 @@ def test_but_the_other_copy_soon_takes_over_if_the_border_has_lost_its_reflector
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("XD6c", "packets stayed with the dead PE")
 def test_a_withdrawn_route_to_a_dead_pe_soon_yields_to_the_other_borders(world):
     dead_pe = "100.64.0.77"
     with closing(Network(world)) as net:

@@ -58,9 +58,12 @@ class TwoBorders {
   }
 
   void wait(Duration duration) {
-    for (const Time end = now_ + duration;; now_ = std::min(end, table.review_borders(now_, borders))) {
+    for (const Time end = now_ + duration;; now_ = std::min({end, table.review_borders(now_, borders), table.ping_at()})) {
       table.review_borders(now_, borders);
       finish_work(table);
+      for (const Ipv4Address pe : table.take_pes_to_ping(now_)) {
+        if (pes_answer) table.note_answer_of(now_, pe);
+      }
       look(0);
       if (now_ == end) return;
     }
@@ -77,6 +80,7 @@ class TwoBorders {
 
   [[nodiscard]] PathReport best() const { return table.read(slash24(0), 1).routes.at(0).paths.at(0); }
 
+  bool pes_answer = true;
   std::function<size_t(size_t, Version)> pe_of = [](size_t /*side*/, Version /*version*/) { return 9; };
   std::function<Version(Version)> path_of = std::identity();
   std::array<std::function<void(Attributes&)>, 2> drains;  // what each one's reflector does to its routes
@@ -334,6 +338,31 @@ TEST_P(EitherLeads, ARouteThatWasChangedAndWithdrawnOutlastsALongLag) {
   wait(50s);
   send(slow, {kNone});
   EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, AStandInForAnotherPesCopyLastsOnlyWhileItsOwnPeAnswers) {
+  let_only_the_pe_change();
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kNone});
+  wait(50s);
+  pes_answer = false;
+  wait(7s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+  wait(3s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+  wait(15s);
+  EXPECT_EQ(table.ping_at(), kNever);
+}
+
+TEST_P(EitherLeads, OneWhosePeNeverAnswersLastsTenSeconds) {
+  let_only_the_pe_change();
+  pes_answer = false;
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kNone});
+  wait(9s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+  wait(1s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
 }
 
 TEST_P(EitherLeads, AStandInKeepsThePromiseCountedFromItsAnnouncement) {
