@@ -822,7 +822,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD5 | [A lost hub's dead routes stayed for up to a minute](bug-hubs-dead-routes-go-slowly.md) | fixed |
 | XD6 | [A route went back if a border lagged by over 10 s](bug-route-goes-back-after-a-long-lag.md) | fixed |
 | XD6b | [A route can go back once if one border lags and the other fails](bug-route-goes-back-when-the-faster-border-is-lost.md) | open |
-| XD6c | [If one reflector alone moves a route to a PE that then dies, packets go there for up to 110 s](bug-withdrawn-copy-outlives-its-pe.md) | open |
+| XD6c | [If one reflector alone moved a route to a PE that then died, packets went there for up to 110 s](bug-withdrawn-copy-outlives-its-pe.md) | fixed |
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |

@@ -2,8 +2,8 @@
 
 #include "lab/speakers/backbone_reflector.h"
 #include "lab/speakers/customer.h"
-#include "wire/icmp.h"
 #include "wire/arp.h"
+#include "wire/icmp.h"
 #include "wire/nd.h"
 
 namespace perch::lab {

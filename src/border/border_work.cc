@@ -159,11 +159,12 @@ void Border::advance_restart(Time now) {
   if (!restart_.active() && id_ == config::BorderId::b) renew_offers_by_ = now + retention::kPromise;
 }
 
-// B's offer is what carries the site through a blackout, and an OPEN cannot be amended. A renewal makes our routes
-// stale, and a peer deletes those if we are lost. So it waits while the sibling's are stale too, which has no share
-// to lend until then.
+// B's offer is what carries the site through a blackout, and an OPEN cannot be amended. A renewal makes our
+// routes stale, and a peer deletes those if we are lost. So it waits while the sibling's are stale too, which
+// has no share to lend until then.
 void Border::renew_offers_if_due(Time now) {
-  if (now < renew_offers_by_ && sibling_.session().established() != nullptr && !sibling_.borrow_share(now)) return;
+  if (now < renew_offers_by_ && sibling_.session().established() != nullptr && !sibling_.borrow_share(now))
+    return;
   renew_offers_by_ = kNever;
   for (const Ipv4Address address : outside_) {
     peers_.at(address).peer.renew_offer();

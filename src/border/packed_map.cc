@@ -408,10 +408,13 @@ void PackedMap::rebalance(size_t index, bool grows_at_end) {
     heads_.erase(head);
     if (pages.empty()) *this = {};
   } else if (bytes.size() > kMaxPageBytes + (grows_at_end ? 2 * kMinPageBytes : 0)) {
-    size_t middle = run_after(bytes, 0);
-    while (run_after(bytes, middle) < (grows_at_end ? kMaxPageBytes : bytes.size() / 2))
-      middle = run_after(bytes, middle);
-    if (middle <= kMinPageBytes || middle + kMinPageBytes >= bytes.size()) return;
+    // At the last run that begins within that, or else the first that leaves no half too small.
+    const size_t wanted = grows_at_end ? kMaxPageBytes : bytes.size() / 2;
+    size_t middle = 0;
+    for (size_t run = 0; run + kMinPageBytes < bytes.size(); run = run_after(bytes, run)) {
+      if (run > kMinPageBytes && (middle == 0 || run <= wanted)) middle = run;
+    }
+    if (middle == 0) return;
     heads_.insert(head + 1, head_of(first_key(run_at(bytes, middle))));
     Page upper{{std::make_shared<Buffer>(copy_of(bytes.subspan(middle)))}};
     position->content.buffer = std::make_shared<Buffer>(copy_of(bytes.first(middle)));

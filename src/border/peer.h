@@ -242,7 +242,7 @@ class Peer {
   Time apart_at_ = kNever;  // while a site's border is joined, but not in step
   std::optional<DeadRoutes> dead_routes_;
   std::optional<uint64_t> bytes_to_receipt_;
-  uint64_t sent_prefixes_ = 0;  // in this session
+  uint64_t sent_prefixes_ = 0;              // in this session
   std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
   std::optional<config::PeerRole> role_;    // none for a client
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed

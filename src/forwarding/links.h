@@ -103,7 +103,9 @@ class Links {
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
     pes_.poll(now, in_table, *interfaces_, neighbours_, out);
   }
-  void ping(Time now, Ipv4Address pe, wire::FrameSink& out) { ping_pe(now, pe, *interfaces_, neighbours_, out); }
+  void ping(Time now, Ipv4Address pe, wire::FrameSink& out) {
+    ping_pe(now, pe, *interfaces_, neighbours_, out);
+  }
   void note_own_fault(Time fault) { pes_.note_own_fault(fault); }
   [[nodiscard]] const PeWatch& pes() const { return pes_; }
   void probe_doubted_pes(Time now, std::span<const Ipv4Address> doubted, const routing::RemotePes& in_table,

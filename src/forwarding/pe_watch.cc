@@ -27,9 +27,11 @@ std::optional<wire::Hop> hop_toward(Time now, Ipv4Address pe, uint64_t attempt, 
 }  // namespace
 
 // With no body its reply would be all zeros, for which routers do not agree on the checksum.
-void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out) {
+void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours,
+             wire::FrameSink& out) {
   if (const auto hop = hop_toward(now, pe, now.time_since_epoch().count(), interfaces, neighbours))
-    wire::add_probe_frame(out, *hop, interfaces.core_address(), pe, {wire::kEchoRequest.ipv4, wire::kPingOfPe, bytes_of("perch")});
+    wire::add_probe_frame(out, *hop, interfaces.core_address(), pe,
+                          {wire::kEchoRequest.ipv4, wire::kPingOfPe, bytes_of("perch")});
 }
 
 void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,

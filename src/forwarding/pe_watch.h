@@ -71,6 +71,7 @@ class PeWatch {
 // the tunnel as well, as its packets go.
 void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,
               const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out);
-void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out);
+void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours,
+             wire::FrameSink& out);
 
 }  // namespace perch::forwarding

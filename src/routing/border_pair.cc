@@ -161,7 +161,8 @@ class BorderPair::Change {
   [[nodiscard]] Time hold_ends_at(PathId path, uint16_t hold) const {
     const bool leads_elsewhere = reason_of(hold) == Reason::stands_in && other_stored_ != kNoPath &&
                                  hop_of(path).address != hop_of(other_stored_).address;
-    return pair_.end_of_hold(side_, hold, leads_elsewhere ? std::optional(hop_of(path).address.v4()) : std::nullopt);
+    return pair_.end_of_hold(side_, hold,
+                             leads_elsewhere ? std::optional(hop_of(path).address.v4()) : std::nullopt);
   }
 
   void end_hold() {
@@ -410,8 +411,8 @@ void BorderPair::note_lost_peer(PeerId border) {
   if (may_have_holds()) release_at_ = now_;
 }
 
-// The withdrawals of a border that has lost a peer are unlikely to be the route's own. And a route may have been
-// withdrawn because its PE has died, so one that keeps packets from another PE must show that it lives.
+// The withdrawals of a border that has lost a peer are unlikely to be the route's own. And a route may have
+// been withdrawn because its PE has died, so one that keeps packets from another PE must show that it lives.
 Time BorderPair::end_of_hold(size_t side, uint16_t hold, std::optional<Ipv4Address> pe) {
   const Time whole = end_of(hold, now_);
   const Time cut_short = whole - (kLongestLag - kLongestDoubt);
@@ -433,7 +434,8 @@ std::vector<Ipv4Address> BorderPair::take_pes_to_ping(Time now) {
 }
 
 void BorderPair::note_answer(Time now, Ipv4Address pe) {
-  if (const auto found = pinged_.find(pe); found != pinged_.end()) found->second.trusted_until = now + kLongestDoubt;
+  if (const auto found = pinged_.find(pe); found != pinged_.end())
+    found->second.trusted_until = now + kLongestDoubt;
 }
 
 bool BorderPair::outvote_stale(PeerId peer) {

@@ -159,7 +159,9 @@ uint32_t Table::flushed_routes(PeerId id) const {
 void Table::note_lost_peer_of(PeerId border) { state_->border_pair.note_lost_peer(border); }
 
 Time Table::ping_at() const { return state_->border_pair.ping_at(); }
-std::vector<Ipv4Address> Table::take_pes_to_ping(Time now) { return state_->border_pair.take_pes_to_ping(now); }
+std::vector<Ipv4Address> Table::take_pes_to_ping(Time now) {
+  return state_->border_pair.take_pes_to_ping(now);
+}
 bool Table::pings(Ipv4Address pe) const { return state_->border_pair.pings(pe); }
 void Table::note_answer_of(Time now, Ipv4Address pe) { state_->border_pair.note_answer(now, pe); }
 

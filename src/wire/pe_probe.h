@@ -13,8 +13,8 @@ enum class ProbeFor : uint16_t { routing, forwarding };
 // Of a probe or its reply.
 inline ProbeFor purpose_of(const IcmpMessage& message) { return ProbeFor(message.parameter >> 16); }
 
-// Other vendors' routers answer a plain Echo Request. This identifier and sequence number tell ours from those
-// of `perch ping`.
+// Other vendors' routers answer a plain Echo Request. This identifier and sequence number tell ours from
+// those of `perch ping`.
 inline constexpr uint32_t kPingOfPe = 0;
 
 class PeProbe {

@@ -58,6 +58,22 @@ TEST(PackedMap, AgreesWithAPlainMapAsItGrowsAndShrinks) {
   EXPECT_EQ(map.memory_bytes(), 0);
 }
 
+TEST(PackedMap, NoPageGrowsLongWhenKeysComeInOrder) {
+  Random random{2};
+  PackedMap map;
+  for (uint32_t number = 0; number < 5000; ++number) {
+    std::array<uint8_t, sizeof(number)> key{};
+    store_be(key.data(), number);
+    map.put(key, Buffer(random.chance(0.5) ? 2000 : random.below(200)));
+  }
+  Buffer saved;
+  Attachments pages;
+  TaggedSaver saver(saved);
+  saver.collect_attachments(pages);
+  saver(map);
+  for (const SharedBytes& page : pages) ASSERT_LT(page.bytes().size(), 3500);
+}
+
 TEST(PackedMap, ASnapshotSharesItsPagesAndMissesLaterChanges) {
   Random random{3};
   PackedMap map;

@@ -58,7 +58,8 @@ class TwoBorders {
   }
 
   void wait(Duration duration) {
-    for (const Time end = now_ + duration;; now_ = std::min({end, table.review_borders(now_, borders), table.ping_at()})) {
+    for (const Time end = now_ + duration;;
+         now_ = std::min({end, table.review_borders(now_, borders), table.ping_at()})) {
       table.review_borders(now_, borders);
       finish_work(table);
       for (const Ipv4Address pe : table.take_pes_to_ping(now_)) {
