@@ -8,7 +8,6 @@ constexpr int kMaxSilentTicks = 21;
 constexpr int kTicksBetweenPings = 7;
 constexpr int kTicksBetweenPartnersPings = 2;
 constexpr int kTicksUntilPartnerIsSilent = 6;
-constexpr size_t kMostWaiting = 24;  // too few for an owner to think its follower is falling behind
 
 }  // namespace
 
@@ -26,31 +25,11 @@ runtime::StreamId Channels::open(const ownership::Process& peer, Lane lane) {
   return stream;
 }
 
-void Channels::send(runtime::StreamId stream, const Message& message) {
+void Channels::send(runtime::StreamId stream, const Message& message, bool is_hurried) {
   const auto channel = channels_.find(stream);
   if (channel == channels_.end()) return;
-  send_waiting(stream, channel->second);
-  network_.send(stream, save(message));
-}
-
-void Channels::send_in_company(runtime::StreamId stream, const Message& message) {
-  const auto found = channels_.find(stream);
-  if (found == channels_.end()) return;
-  Channel& channel = found->second;
-  if (channel.waiting.size() == kMostWaiting) return send(stream, message);
-  if (send_waiting_at_ == kNever) send_waiting_at_ = ticks_.after(network_.now());
-  channel.waiting.push_back(save(message));
-}
-
-void Channels::hurry(runtime::StreamId stream) {
-  if (const auto found = channels_.find(stream); found != channels_.end() && !found->second.waiting.empty())
-    send_waiting(stream, found->second);
-}
-
-void Channels::send_waiting(runtime::StreamId stream, Channel& channel) {
-  for (const Buffer& message : channel.waiting) network_.send(stream, message);
-  channel.waiting.clear();
-  channel.idle_ticks = 0;
+  channel->second.idle_ticks = 0;
+  is_hurried ? network_.send(stream, save(message)) : network_.send_unhurried(stream, save(message));
 }
 
 std::optional<Incarnation> Channels::peer_on(runtime::StreamId stream) const {
@@ -83,7 +62,8 @@ std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, By
   if (!std::holds_alternative<Ping>(message->body))
     return Received{channel->second.peer, *std::move(message)};
   // The peer may have this host on trial, and then expects a partner's pace.
-  if (channel->second.idle_ticks >= kTicksBetweenPartnersPings) send(stream, {.body = Ping{}});
+  if (channel->second.idle_ticks >= kTicksBetweenPartnersPings)
+    send(stream, {.body = Ping{}}, /*is_hurried=*/false);
   return std::nullopt;
 }
 
@@ -136,15 +116,9 @@ Duration Channels::unreached_for(Incarnation partner) const {
 Time Channels::poll(Time now) {
   if (now >= tick_at_) {
     tick();
-    tick_at_ = ticks_.after(now + kTick - Ticks::kInterval);
+    tick_at_ = now + (kTick - (now - tick_at_) % kTick);
   }
-  if (now >= send_waiting_at_) {
-    send_waiting_at_ = kNever;
-    for (auto& [stream, channel] : channels_) {
-      if (!channel.waiting.empty()) send_waiting(stream, channel);
-    }
-  }
-  return std::min(tick_at_, send_waiting_at_);
+  return tick_at_;
 }
 
 void Channels::tick() {
@@ -153,7 +127,7 @@ void Channels::tick() {
   for (auto& [stream, channel] : channels_) {
     const int between_pings =
         partners_.contains(channel.peer) ? kTicksBetweenPartnersPings : kTicksBetweenPings;
-    if (++channel.idle_ticks >= between_pings) send(stream, {.body = Ping{}});
+    if (++channel.idle_ticks >= between_pings) send(stream, {.body = Ping{}}, /*is_hurried=*/false);
     if (++channel.silent_ticks > kMaxSilentTicks) silent.push_back(stream);
   }
   for (const runtime::StreamId stream : silent) close(stream);

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "host/messages.h"
-#include "host/ticks.h"
 #include "runtime/node.h"
 
 namespace perch::host {
@@ -14,9 +13,6 @@ namespace perch::host {
 enum class Lane : uint8_t { journal, copy };
 
 // The streams between this host and others. All customers share them.
-//
-// A write costs both hosts many times what a small batch does, so a batch that nobody waits for
-// leaves with the next message or at the next tick. Messages still leave in order.
 class Channels {
  public:
   using OnClosed = std::function<void(runtime::StreamId)>;
@@ -26,12 +22,9 @@ class Channels {
   ~Channels();
   Channels(const Channels&) = delete;
 
-  [[nodiscard]] const Ticks& ticks() const { return ticks_; }
-
   runtime::StreamId open(const ownership::Process& peer, Lane lane);
-  void send(runtime::StreamId stream, const Message& message);
-  void send_in_company(runtime::StreamId stream, const Message& message);
-  void hurry(runtime::StreamId stream);
+  // A message that is not hurried wakes nobody, and is read by the peer's next beat. All keep their order.
+  void send(runtime::StreamId stream, const Message& message, bool is_hurried = true);
   [[nodiscard]] size_t backlog(runtime::StreamId stream) const { return network_.backlog(stream); }
 
   // Whom the stream's Open has named, which may be a lie.
@@ -59,6 +52,7 @@ class Channels {
   // Two hosts are partners if one is to be the shadow of the other. They ping each other often, so
   // that a cut between them shows within half a second even while their customers are quiet.
   void set_partners(std::set<Incarnation> partners);
+  void tick_with(Time first) { tick_at_ = first; }
   [[nodiscard]] bool is_tick_due(Time now) const { return now >= tick_at_; }
   [[nodiscard]] std::map<Incarnation, Duration> silent_partners() const;
 
@@ -72,7 +66,7 @@ class Channels {
   [[nodiscard]] std::set<Incarnation> reached() const;
   bool take_first_answer() { return std::exchange(has_first_answer_, false); }
 
-  // Sends what has waited long enough, pings, and closes streams that have fallen silent.
+  // Pings, and closes streams that have fallen silent.
   Time poll(Time now);
 
  private:
@@ -82,14 +76,11 @@ class Channels {
     int silent_ticks = 0;  // ticks, not time, so that a stall of our own does not count
     int idle_ticks = 0;    // since we last sent
     bool has_answered = false;
-    std::vector<Buffer> waiting;
   };
 
-  void send_waiting(runtime::StreamId stream, Channel& channel);
   void tick();
 
   Incarnation self_;
-  Ticks ticks_{self_};
   std::string build_;
   runtime::Network& network_;
   OnClosed on_closed_;
@@ -99,7 +90,6 @@ class Channels {
   std::vector<ownership::Process> trials_;
   bool has_first_answer_ = false;
   Time tick_at_{};
-  Time send_waiting_at_ = kNever;
 };
 
 }  // namespace perch::host

@@ -67,7 +67,6 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
   if (found != subscribers_.end()) found->marker = marker;
   unhurried_ = {};
-  for (const Subscriber& subscriber : subscribers_) channels_.hurry(subscriber.stream);
 }
 
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
@@ -159,14 +158,12 @@ bool Feed::send_next_batch(Subscriber& subscriber, bool behind) {
   const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
   if (entry == nullptr) return false;
   const uint64_t far_head = lag_of(subscriber) > CatchUp::kClose ? journal_.head().index : 0;
-  const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes,
-                                       entry->cost == 0, journal_.checkpoints() != nullptr, far_head,
-                                       entry->cost, entry->revision}};
-  if (entry->position == unhurried_ && !behind) {
-    channels_.send_in_company(subscriber.stream, batch);
-  } else {
-    channels_.send(subscriber.stream, batch);
-  }
+  const bool is_hurried = entry->position != unhurried_ || behind;
+  const Batch batch{entry->previous, entry->position,  journal_.first_index(),
+                    entry->bytes,    entry->cost == 0, journal_.checkpoints() != nullptr,
+                    far_head,        entry->cost,      entry->revision,
+                    is_hurried};
+  channels_.send(subscriber.stream, {customer_, batch}, is_hurried);
   ++subscriber.sent;
   return true;
 }

@@ -21,7 +21,7 @@ class Feed {
   void on_closed(Time now, runtime::StreamId stream);
   void keep_only(const std::function<bool(Incarnation)>& may_follow);
 
-  // Nobody waits for the batch that was just written, so it need not travel alone.
+  // The batch that was just written, and the answer to it, need wake nobody.
   void let_head_wait() { unhurried_ = journal_.head(); }
 
   // Sends the marker to `host` behind all that has been written, and lets nothing wait for anyone.

@@ -131,10 +131,10 @@ void Follower::store(Time now, const Batch& batch) {
   if (stores_at_ != batch.revision || queue_.size() != stored_.batches + 1 ||
       stored_.cost + cost > ReplayBudget::kLargestPart || !host_.replay_budget.take(cost))
     return;
-  if (stored_.batches++ == 0) stored_.replay_at = host_.tick_after(now + kLongestStored);
+  if (stored_.batches++ == 0) stored_.replay_at = host_.ticks.after(now + kLongestStored);
   stored_.last = batch.position;
   stored_.cost += cost;
-  host_.channels.send(stream_, {customer_, Applied{batch.position}});
+  host_.channels.send(stream_, {customer_, Applied{batch.position}}, batch.is_hurried);
 }
 
 // Each batch sets the sandbox's clock, so it is replayed as of its arrival.

@@ -60,6 +60,8 @@ class Host final : public node::Member {
                 std::bind_front(&Host::send_to_leader, this)),
         queries_(settings.self.node, std::bind_front(&Host::sandbox_of, this),
                  std::bind_front(&Host::answer, this)) {
+    surroundings_.ticks = Ticks(settings.self.incarnation, fabric().next_beat(network.now()));
+    channels_.tick_with(surroundings_.ticks.after(network.now()));
     fabric().name_customers_that_hang(&Suspect::lingering);
   }
 
@@ -250,6 +252,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 
 Time Host::work(Time now, bool liveness_changed) {
   mind_pause(now);
+  surroundings_.ticks.begin_round(now);
   surroundings_.is_leaderless = is_leaderless(now);
   recovery_.set_rate(surroundings_.is_leaderless ? leaderless_share_ : recovery_share_);
   if (rpki_.refresh() || liveness_changed) agenda_.wake(replicas_.ids());

@@ -52,6 +52,7 @@ struct Batch {
   uint64_t far_head = 0;          // the owner's head, if the follower is too far behind it for a handover
   Cost cost = 0;
   Revision revision{};  // of the config that the sandbox then has
+  bool is_hurried = true;
 };
 // In place of batches, for a follower of another build.
 struct Checkpoint {

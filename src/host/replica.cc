@@ -80,7 +80,7 @@ bool Replica::on_frame(Time now, node::Link& gate, Epoch epoch, const wire::Fram
   GateSink to_gate(host_.fabric, gate, port_.customer, epoch);
   if (!head) {
     if (const auto urgency = holding_.sandbox()->admit(now, frame, to_gate, outbox_.output()))
-      turns_.on_arrival(now, *urgency, host_.channels.ticks());
+      turns_.on_arrival(now, *urgency, host_.ticks);
   } else if (!heads_.refuse_if_need_be(to_gate, *head, frame.bytes)) {
     HeadAnswerer::Sink answer(to_gate, head->ticket);
     holding_.sandbox()->on_frame(now, frame, answer, outbox_.output());

@@ -59,6 +59,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   list_sessions(now);
   if (serve.new_gate) announce(now);
   apply_config(now);
+  turns_.on_exchange(now);  // the peers have been waiting
   write_journal(now, /*with_counters=*/true);
 
   const char* grafted = serve.handed_over ? "handed_over" : "resumed";
@@ -113,9 +114,9 @@ void Replica::write_journal(Time now, bool with_counters) {
   holding_.append(now, position, holding_.sandbox()->take_journal(now, with_counters));
   if (outbox_.has_unwritten_bulk()) turns_.on_exchange(now);
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
-  // The gate's table should not be ahead of the shadow.
   const bool has_worked = std::exchange(has_worked_, false);
-  if (!outbox_.on_written(now, batch) && !has_worked) feed_.let_head_wait();
+  const bool is_awaited = outbox_.on_written(now, batch) || has_worked;
+  if (!is_awaited || (host_.ticks.is_now() && !turns_.is_in_exchange(now))) feed_.let_head_wait();
   fsm_.on_wrote(batch);
 }
 
@@ -184,7 +185,7 @@ bool Replica::take_queue(Time now) {
 
 Time Replica::timers_due_at() const {
   if (hold_.has_begun()) return hold_.ends_by();
-  return std::min(sandbox()->next_urgent_deadline(), host_.tick_after(sandbox()->next_deadline()));
+  return std::min(sandbox()->next_urgent_deadline(), host_.ticks.after(sandbox()->next_deadline()));
 }
 
 Time Replica::serve(Time now) {

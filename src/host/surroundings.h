@@ -8,6 +8,7 @@
 #include "host/room.h"
 #include "host/scrapyard.h"
 #include "host/tally.h"
+#include "host/ticks.h"
 #include "node/fabric.h"
 #include "rpki/source.h"
 #include "sandbox/sandbox.h"
@@ -33,8 +34,8 @@ struct Surroundings {
   rpki::Snapshot rpki;
   SnapshotPacer snapshots;
   ReplayBudget replay_budget;
+  Ticks ticks;
 
-  [[nodiscard]] Time tick_after(Time time) const { return channels.ticks().after(time); }
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };
 

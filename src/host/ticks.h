@@ -11,19 +11,32 @@ namespace perch::host {
 
 class Ticks {
  public:
-  // With the way to the shadow and back, it must be well under any peer's retransmission timeout.
+  // With the beats of gate, host and shadow, it must be under any peer's retransmission timeout.
   static constexpr Duration kInterval = 50ms;
 
-  // Ticks fall on heartbeats, and hosts take turns, so that their segments do not reach the gates at once.
-  explicit Ticks(Incarnation host)
-      : phase_(ownership::kHeartbeat * (mix(raw(host)) % (kInterval / ownership::kHeartbeat))) {}
+  Ticks() = default;
+
+  // Ticks fall on the host's beat. Hosts take turns, so that their segments do not reach the gates at once.
+  Ticks(Incarnation host, Time beat)
+      : first_(beat + ownership::kHeartbeat * (mix(~raw(host)) % (kInterval / ownership::kHeartbeat))) {}
 
   [[nodiscard]] Time after(Time time) const {
-    return time == kNever ? kNever : time + (kInterval - (time.time_since_epoch() + phase_) % kInterval);
+    return time == kNever ? kNever
+                          : time + (kInterval - ((time - first_) % kInterval + kInterval) % kInterval);
   }
 
+  void begin_round(Time now) {
+    is_now_ = now >= next_;
+    if (is_now_) next_ = after(now);
+  }
+
+  // This round is a tick's, so what it sends has waited already and need wake nobody.
+  [[nodiscard]] bool is_now() const { return is_now_; }
+
  private:
-  Duration phase_;
+  Time first_{};
+  Time next_{};
+  bool is_now_ = false;
 };
 
 }  // namespace perch::host

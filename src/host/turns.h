@@ -7,6 +7,7 @@
 
 #include "host/ticks.h"
 #include "sandbox/urgency.h"
+#include "tcp/round_trip.h"
 
 namespace perch::host {
 
@@ -22,16 +23,18 @@ class Turns {
     using enum sandbox::Urgency;
     if (urgency == exchange) on_exchange(now);
     const bool is_first_change = urgency == change && now >= std::exchange(quiet_at_, now + kQuiet);
-    if (urgency > change || is_first_change || now < exchange_until_) {
+    if (urgency > change || is_first_change || is_in_exchange(now)) {
       due_at_ = now;
     } else {
-      due_at_ = std::min(due_at_, ticks.after(urgency == acknowledgement ? now + Ticks::kInterval : now));
+      due_at_ = std::min(due_at_,
+                         ticks.after(urgency == acknowledgement ? now + tcp::RoundTrip::kMinTimeout : now));
     }
   }
 
   void on_exchange(Time now) { exchange_until_ = now + kLongestRoundTrip; }
   void on_taken() { due_at_ = kNever; }
 
+  [[nodiscard]] bool is_in_exchange(Time now) const { return now < exchange_until_; }
   [[nodiscard]] Time due_at() const { return due_at_; }
 
  private:

@@ -35,24 +35,6 @@ class TwoHosts : public testing::Test {
   runtime::StreamId stream_ = channels_.open({.incarnation = Incarnation{2}}, Lane::journal);
 };
 
-TEST_F(TwoHosts, WhatMayWaitLeavesAheadOfTheNextMessageThatMayNot) {
-  channels_.send_in_company(stream_, about(1));
-  channels_.send_in_company(stream_, about(2));
-  run_for(5ms);
-  EXPECT_TRUE(network_.messages.empty());
-  channels_.send(stream_, about(3));
-  EXPECT_EQ(customers_told_of(), (std::vector<uint32_t>{1, 2, 3}));
-}
-
-TEST_F(TwoHosts, NothingWaitsForCompanyBeyondTheTick) {
-  channels_.send_in_company(stream_, about(1));
-  run_for(channels_.ticks().after(network_.time) - network_.time - 1ms);
-  channels_.send_in_company(stream_, about(2));
-  EXPECT_TRUE(network_.messages.empty());
-  run_for(1ms);
-  EXPECT_EQ(customers_told_of(), (std::vector<uint32_t>{1, 2}));
-}
-
 TEST_F(TwoHosts, OnlyAnIdleStreamIsPinged) {
   for (int i = 0; i < 4; ++i) {
     channels_.send(stream_, about(1));

@@ -15,7 +15,7 @@ class TurnsTest : public testing::Test {
     return turns.due_at() - now;
   }
 
-  const Ticks ticks{Incarnation{1}};
+  const Ticks ticks{Incarnation{1}, Time{7s + 3ms}};
   Turns turns;
   Time now = ticks.after(Time{100s}) + 1ms;
   const Duration until_tick = Ticks::kInterval - 1ms;
