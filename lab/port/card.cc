@@ -23,12 +23,16 @@ using namespace card;
 // card would not, but then its core would not be a virtual machine's.
 constexpr uint32_t kSlotsEachWay = 32768;
 
-// As a real card's interrupt moderation.
-constexpr Duration kModeration = 250us;
+// As a real card's interrupt moderation, but longer, as a batch costs some tens of microseconds to begin.
+constexpr Duration kModeration = 500us;
 
-// A blank frame costs as much as several packets, but the kernel's rounds are cheaper with more under way.
-constexpr uint32_t kPacketsForEachBlank = 16;
-constexpr uint32_t kMostBlanks = 8;
+// A blank frame costs about as much as one of the kernel's rounds, in which each carries one packet.
+constexpr uint32_t blanks_for(uint32_t packets) {
+  uint32_t blanks = 1;
+  while ((blanks + 1) * (blanks + 1) <= packets) ++blanks;
+  return blanks;
+}
+constexpr uint32_t kMostBlanks = blanks_for(kMostInBatch);
 constexpr uint32_t kBlankBytes = kMostDatagramBytes + kLabelledBytes;
 
 constexpr uint32_t kFirstFlowPort = 0xc000;
@@ -270,7 +274,7 @@ bool Card::send_batch(uint32_t queue) {
     const std::atomic_ref last_queue(settings_->last_queue[sched_getcpu() % kMostCpus]);
     if (last_queue.load(std::memory_order_relaxed) != queue)
       last_queue.store(queue, std::memory_order_relaxed);
-    const uint32_t blanks = std::clamp((batch.added - sent) / kPacketsForEachBlank, 1U, kMostBlanks);
+    const uint32_t blanks = blanks_for(batch.added - sent);
     // The port picks the veth's queue, and one that another core is polling would keep them.
     const sockaddr_in to =
         runtime::to_sockaddr({{settings_->first_switch + kBlankFramesGoTo},
