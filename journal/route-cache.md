@@ -62,6 +62,6 @@ An entry stands for one call of `longest_match`, and for nothing after it. Only 
 - A lane that has walked the old trie could store its answer after that. So it reserves the slot first, and stores only if the reservation stands, as with memcached's leases.
 - A /24 that holds longer prefixes gets an entry which says so, and its packets walk the trie.
 
-`tests/fib/route_cache_test.cc` has these, with lanes that race the writer. `KernelAndUserSpace` compares the kernel, with its cache, to the same text in user space.
+`tests/fib/route_cache_test.cc` has these, with lanes that race the writer. `KernelAndUserSpace` holds what the kernel has cached to the trie, under the fuzzer's changes.
 
 **Limits.** IPv6 is not cached: a /48, an id and a value do not fit in the one word that BPF can store at once. User space has no cache, as it overlaps the misses of 32 packets.

@@ -4,6 +4,7 @@
 
 #include "config/remote_pes.h"
 #include "fib/policer.h"
+#include "fib/route_cache.h"
 
 namespace perch::fib {
 namespace {
@@ -221,7 +222,7 @@ void Circuits::set_index(Ref ref, bool is_present) {
   if (is_present || index.get(key) == ref) index.set(key, is_present ? ref : 0);
   Ref& cached = account_.at<Ref>(
       cache_slot(root, circuit.is_core != 0 ? account_.at<VrfRecord>(vrf_).mac : cache_number(circuit.vni)));
-  if (is_present || cached == ref) publish(cached, is_present ? ref : 0);
+  if (is_present || (cached & ~kHasNoEntries) == ref) publish(cached, is_present ? ref : 0);
 }
 
 void Circuits::free_removed() {

@@ -135,7 +135,7 @@ template <class Memory, class Frame>
 PERCH_FIB_INLINE void classify(const Memory& memory, const Frame& frame, Packet& p) {
   const Root& root = memory.template at<Root>(0);
   const auto is_cached = [&](u64 number, bool is_core) __attribute__((always_inline)) {
-    p.in = once(memory.template at<Ref>(cache_slot(root, number)));
+    p.in = once(memory.template at<Ref>(cache_slot(root, number))) & ~kHasNoEntries;
     const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
     return p.in != 0 && in.vni == p.vni && in.is_core == is_core &&
            (!is_core || once(memory.template at<VrfRecord>(in.vrf).mac) == number);

@@ -52,11 +52,13 @@ PERCH_FIB_INLINE Ref guess_cached(const Memory& memory, u64 own_mac, u32 key) {
 
 template <class Memory>
 PERCH_FIB_INLINE void fetch_ahead(const Memory& memory, Guess guess, u64 vni, u32 lane) {
-  const Ref slot = cache_slot(memory.template at<Root>(0), guess.pe != 0 ? guess.own_mac : cache_number(vni));
-  const Ref circuit = once(memory.template at<Ref>(slot));
+  const Root& root = memory.template at<Root>(0);
+  const Ref core = once(memory.template at<Ref>(cache_slot(root, guess.own_mac)));
+  const Ref circuit = guess.pe != 0 ? core : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
+  if ((core & kHasNoEntries) != 0) guess.destination = guess.pe = 0;
   const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
   const Ref pe = guess_cached(memory, guess.own_mac, guess.pe);
-  const CircuitRecord& in = memory.template at<CircuitRecord>(circuit);
+  const CircuitRecord& in = memory.template at<CircuitRecord>(circuit & ~kHasNoEntries);
   fetch_early<192>(memory, once(in.vrf));
   fetch_early<1>(memory, once(in.traffic) + lane * kLaneStride);
   fetch_exit(memory, group, lane);

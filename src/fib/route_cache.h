@@ -58,6 +58,9 @@ PERCH_FIB_INLINE CachePlace cache_place(const Root& root, u64 own_mac, u32 key) 
           high ^ static_cast<u32>(own_mac * kOdd >> 48)};
 }
 
+// Added to the Ref in the cache_slot() of a customer's core circuit, as a hint that it has no entries.
+inline constexpr Ref kHasNoEntries = 1;
+
 // Whether that trie has a prefix that is longer than /24 in the address's /24.
 template <class Memory>
 PERCH_FIB_INLINE bool has_longer_prefixes(const Memory& memory, Ref root, Key address) {

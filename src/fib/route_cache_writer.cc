@@ -28,8 +28,16 @@ RouteCacheWriter::RouteCacheWriter(Arena& arena) : arena_(arena) {
   slots_ = {&arena.at<u64>(root.route_cache), slots};
 }
 
-void RouteCacheWriter::start(Ref vrf) {
-  if (!slots_.empty() && started_.size() < kLastId / 2 && started_.insert(vrf).second) renumber(vrf);
+// A table that is larger than the cache has a dense trie, which is no slower to read.
+void RouteCacheWriter::start(Ref vrf, size_t routes) {
+  if (slots_.empty()) return;
+  const bool is_too_large = routes > slots_.size();
+  Ref& core = arena_.at<Ref>(cache_slot(arena_.at<Root>(0), arena_.at<VrfRecord>(vrf).mac));
+  const Ref circuit = core & ~kHasNoEntries;
+  const Ref marked = circuit | (is_too_large ? kHasNoEntries : 0);
+  if (core != marked && circuit != 0 && arena_.at<CircuitRecord>(circuit).vrf == vrf) publish(core, marked);
+  if (is_too_large) return stop(vrf);
+  if (started_.size() < kLastId / 2 && started_.insert(vrf).second) renumber(vrf);
 }
 
 void RouteCacheWriter::stop(Ref vrf) {

@@ -13,7 +13,8 @@ class RouteCacheWriter {
 
   // A customer starts with nothing cached. Its MAC address places its entries, so no lane may be going by an
   // earlier one, nor by a later one before stop() has returned.
-  void start(Ref vrf);
+  // Call start() again when its table has changed size.
+  void start(Ref vrf, size_t routes);
   void stop(Ref vrf);
 
   // Call these after a change to the trie, and before what it led to is retired.

@@ -104,6 +104,24 @@ TEST_F(RouteCache, ForgetsATableThatIsReplacedOrSwept) {
   check(*vrf, 0x0a010001);
 }
 
+TEST_F(RouteCache, LeavesATableAloneWhileItIsLargerThanTheCache) {
+  const auto vrf = add_customer(1);
+  const auto set_many = [&](GroupId group) {
+    for (uint32_t i = 0; i < kLeastCacheSlots; ++i)
+      ASSERT_TRUE(vrf->apply({}, {.routes = {{{IpAddress::from({0x14000000 + (i << 8)}), 24}, group}}}));
+  };
+  warm(*vrf, 0x0a010001);
+  set_many(kToEast);
+  EXPECT_EQ(memory_.at<VrfRecord>(packet_of(*vrf, 1, 0).vrf).cache_id, 0U);
+  const test::Sent frame = from_west({.from = "10.1.0.1", .to = "10.2.0.1"});
+  Packet from_core{.vni = 1};
+  classify(memory_, UserFrame{frame.bytes}, from_core);
+  EXPECT_EQ(from_core.in, vrf->find_circuit(Vni{1}));
+  ASSERT_TRUE(vrf->apply({}, {.routes = {{test::prefix("10.1.0.0/24"), kToEast}}}));
+  set_many(kNoGroup);
+  warm(*vrf, 0x0a010001);
+}
+
 TEST_F(RouteCache, GivesNothingOfACustomerToOneThatTakesItsPlace) {
   auto vrf = add_customer(1);
   warm(*vrf, 0x0a010001);

@@ -110,6 +110,10 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
     const Verdict verdict = decide(memory, bytes, packet);
     refund_policers();
     ++verdicts_[verdict];
+    if (packet.route.value != 0) {  // which the kernel may have left in the route cache
+      EXPECT_EQ(packet.route.value,
+                longest_match(memory, routes_of(memory, packet), packet.destination, fib::kKeyBits).value);
+    }
     constexpr size_t kIdentificationAt = wire::kEthernetHeaderBytes + 4;  // which is random
     const Buffer expected =
         verdict == Verdict::send
