@@ -1,6 +1,6 @@
 # A cache of routes in the kernel
 
-Topic: packets. The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a third off its time. A cache of hints took off a tenth.
+Topic: packets. The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a quarter off its time, and where the tables are in the processor's cache it gains nothing. A cache of hints did worse in both.
 
 ## The problem
 
@@ -53,6 +53,28 @@ Hints leave every line to be read and every instruction to be run, and add some 
 | a flat table of all /24s, filled by the writer | 56 MB for a full table in place of 7, and a default route would repaint it. |
 | a cache of the whole outcome | Every change of a circuit, an ACL, a neighbour or a lease would have to find its entries, and a second text would decide packets. It would save two lines, and no round. |
 | one generation for each customer, raised by any change | A full table changes 2,500 times a second, so only its few busiest prefixes would ever be found. |
+
+## What it gave
+
+Against 0.2.1, in turns, on a machine with a load of 60. One gate with 417 customers of 28 circuits and 270,000 packets/s, of which a tenth were IPv6, in ns for a packet:
+
+| | 0.2.1 | with the cache, and [a cheaper lab](lab-xdp-port.md#making-it-cheaper) | goal |
+| --- | --- | --- | --- |
+| the gate's program | 1,452, 1,505, 1,364 | 1,089, 894, 1,100 | |
+| all of its core's work for the packet | 2,431, 2,531, 2,273 | 1,970, 1,629, 1,969 | 0.65 of 0.2.1's; **missed**, at 0.81, 0.64 and 0.87 |
+
+The three rounds now take 400 ns. The tries still take 150, for IPv6 and for the cache's misses.
+
+**The benchmark gains nothing.** Its customers have two circuits and one next hop each, so there is little to wait for but the full table's last branch. In ns of softirq, on the same busy machine:
+
+| | 0.2.1 | every table cached | 0.2.1 | **as built** |
+| --- | --- | --- | --- | --- |
+| skewed | 467, 447, 475 | 482, 471, 464 | 468, 393, 424, 408, 443, 473 | 480, 439, 439, 435, 460, 694 |
+| every prefix alike | 505, 518 | 624, 632 | 450, 575, 561, 493 | 601, 568, 610, 599 |
+
+We had guessed that a hit would be cheap. But busy entries lie one to a line, so loading one took 96 ns, which is what a dense trie's last branch takes. A quarter of the slots changed little: 428 to 450 ns, and 584.
+So a table with more routes than the cache has slots is left to its trie. Its packets still pay about 25 ns for the three rounds, and that machine's noise hides whether they pay more.
+`gate_vs_linux` and `gate_vs_ovs` thus stay where they were, and miss their goals. What is left there is instructions, of which no step has over a fifth.
 
 ## Why it is never wrong
 

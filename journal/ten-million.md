@@ -99,4 +99,20 @@ So a layout with one miss could at most make the gate 1.7 times as fast here. We
 | Each small table in pages of its own, to spare misses of the TLB (`experiments/own_pages`). Cores for 250,000 packets/s: | 0.74, 0.78 | 0.77, 0.71 | Within the noise, and not kept. The tries' share did not change at all. |
 | One blank frame for each batch of the lab's card, in place of four | 0.62 | 0.69 | The kernel's rounds cost more than the frames. The card now has up to 8, for 16, and waits 250 µs, for 100. That gain too is within the noise. |
 
-Not tried: a cache of hints, by customer and destination, that names the records which the last such packet read. They could then be loaded all at once, and a wrong hint would do no harm.
+## With the route cache
+
+A cache of hints lost to [a cache of the tries' answers](route-cache.md). Do the two scenarios pass with that? Only 32 quiet cores could say. One run each, on two starts of such a machine:
+
+| | 0.2.1 | the cache | and [the card's batches mended](bug-lab-throttles-a-busy-shard.md) |
+| --- | --- | --- | --- |
+| `ten-million`, lost, seed 82101 | 32% | 39% | |
+| `ten-million`, lost, seed 82104 | 16% | | 14% |
+| its queues' time for a packet, about | 1.3 µs | | 1.1 µs |
+| `full-site-plain`, lost, seed 82102 | | 53% | not played |
+
+`ten-million` needs under 0.9 µs once a node is drained. Of the 1.1, the gate's program has 0.47 and the veth and the lab the rest. Its 201 customers have few circuits, so the cache gained it nothing.
+
+In `full-site-plain` the I/O nodes' processes had 48 to 66% of their cores, and the queues 30 to 41%. That run was before hosts ran by ticks.
+
+In `busy-gates-patched` (seed 82103), four gates in user space took 76 to 90% of a core each for about 550,000 bundled packets/s, and 5% of all packets were lost. The profile is flat: the tables have 14%,
+the kernel's copies and its zeroing of pages 13%, and nothing else over 5%.
