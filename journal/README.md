@@ -102,7 +102,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [parking-stays](parking-stays.md) | A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
 | [rates-and-priority](rates-and-priority.md) | Circuits are policed and not shaped, with a burst of 500 ms so that TCP fills the rate. Voice within its share always passes and is charged to the rate, and kernels charge fast buckets by samples. |
-| [route-cache](route-cache.md) | The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a third off its time. A cache of hints took off a tenth. |
+| [route-cache](route-cache.md) | The kernel's program keeps what the tries have answered in a cache of 2 MB, and loads a packet's records in three rounds. With 417 customers of 28 circuits that takes a quarter off its time, and where the tables are in the processor's cache it gains nothing. A cache of hints did worse in both. |
 | [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
@@ -1252,5 +1252,6 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
 | LX1b | [The lab called a right packet from the backbone misdelivered](bug-lab-convicts-a-packet-from-the-backbone.md) | fixed |
+| PK1 | [The lab's card gave a busy shard only its equal part of each batch](bug-lab-throttles-a-busy-shard.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

@@ -54,7 +54,8 @@ template <class Memory>
 PERCH_FIB_INLINE void fetch_ahead(const Memory& memory, Guess guess, u64 vni, u32 lane) {
   const Root& root = memory.template at<Root>(0);
   const Ref core = once(memory.template at<Ref>(cache_slot(root, guess.own_mac)));
-  const Ref circuit = guess.pe != 0 ? core : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
+  const Ref circuit =
+      guess.pe != 0 ? core : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
   if ((core & kHasNoEntries) != 0) guess.destination = guess.pe = 0;
   const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
   const Ref pe = guess_cached(memory, guess.own_mac, guess.pe);

@@ -125,7 +125,8 @@ Result<> Vrf::apply(Time now, const Update& update) {
   Table* table = next_table_ ? next_table_.get() : table_.get();
   if (table == nullptr) return fail("the gate has no table to update");
   if (update.awaited) fib_.sweeping_.insert(circuits_.vrf());  // for the routes that need wait no longer
-  Result<> applied = table->apply(now, update, [this] { return make_room(Table::kMaxEntryBytes, /*is_limited=*/true); });
+  Result<> applied =
+      table->apply(now, update, [this] { return make_room(Table::kMaxEntryBytes, /*is_limited=*/true); });
   publish_stages();
   return applied;
 }
@@ -182,7 +183,8 @@ void Vrf::publish_stages() {
   if (stages != before) publish(record_.stages, stages);
   if ((before & ~stages) != 0) fib_.arena_.wait_for_lanes();
   RouteCacheWriter& cache = fib_.route_cache_;
-  (stages >> raw(Stage::kernel) & 1) != 0 ? cache.start(circuits_.vrf(), routes()) : cache.stop(circuits_.vrf());
+  (stages >> raw(Stage::kernel) & 1) != 0 ? cache.start(circuits_.vrf(), routes())
+                                          : cache.stop(circuits_.vrf());
 }
 
 // A lane that sees a part of the change sees the earlier of the two deadlines.
