@@ -81,6 +81,21 @@ TEST_F(BorderPairs, GetTheHighestAddressesThatAreFree) {
   EXPECT_EQ(set_pairs(2).body["site"], "unchanged");
 }
 
+TEST_F(BorderPairs, KeepEachPairApartAndShareTheNodesEvenly) {
+  have_pairs(3);
+  ASSERT_TRUE(site.settles());
+  std::map<std::string, std::multiset<int>> pairs_on;
+  for (const Json& border : site.get("/v1/borders").at("borders").get<std::vector<Json>>()) {
+    for (const char* seat : {"owner", "shadow", "gate"})
+      pairs_on[border[seat]].insert(border["pair"].get<int>());
+  }
+  EXPECT_EQ(pairs_on.size(), 10) << "eight hosts, and two I/O nodes";
+  for (const auto& [node, pairs] : pairs_on) {
+    EXPECT_EQ(std::set(pairs.begin(), pairs.end()).size(), pairs.size()) << node;
+    EXPECT_LE(pairs.size(), node.starts_with("host") ? 2 : 3) << node;
+  }
+}
+
 TEST_F(BorderPairs, ShareNewTenantsBySizeAndKeepEachTogether) {
   have_pairs(2);
   add({customer("small-1", {{"expected_routes", 4000}}), customer("small-2", {{"expected_routes", 4000}}),

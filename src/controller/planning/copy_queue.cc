@@ -65,13 +65,14 @@ const Process* choose_source(const Cell& cell, const Customer& customer, const W
   return has_room(*customer.serving()) ? customer.serving() : nullptr;
 }
 
-// The borders move in turn, so that one of them always has its hosts to itself. One that lacks a shadow waits
-// for nobody, nor does anybody wait for one that is stuck, or whose copy has been made ahead.
+// A pair's borders move in turn, so that one of them always has its hosts to itself. One that lacks a shadow
+// waits for nobody, nor does anybody wait for one that is stuck, or whose copy has been made ahead.
 bool awaits_other_border(const Cell& cell, const Customer& customer, const Waiting& waiting) {
   if (!customer.is_border() || !waiting.is_protected) return false;
   return std::ranges::any_of(cell.border_ids, [&](const auto& entry) {
     const Customer& other = cell.customers.at(entry.second);
-    return other.id != customer.id && other.obstacle.empty() && is_moving(other) &&
+    return other.id != customer.id && other.config().pair() == customer.config().pair() &&
+           other.obstacle.empty() && is_moving(other) &&
            std::ranges::any_of(other.moves,
                                [](const auto& move) { return move.second.phase != Phase::queued; });
   });

@@ -249,6 +249,7 @@ class Search {
     bool lacks_headroom = false;
     int rack_risk = 0;
     bool meets_other_border = false;
+    int64_t other_pairs_borders = 0;
     BorderHosts::Excess crowds_a_border;
     bool needs_copy = false;
     size_t distance_of_group = 0;
@@ -290,6 +291,7 @@ class Search {
             .lacks_headroom = lacks_headroom(node, means),
             .rack_risk = risk,
             .meets_other_border = meets_other_border(customer_, &node),
+            .other_pairs_borders = customer_.is_border() ? node.usage.borders : 0,
             .crowds_a_border = border_hosts_.excess_with(customer_, vacancy_.seat, node),
             .needs_copy = !is_gate && customer_.replica(node.process()) == nullptr,
             .distance_of_group = distance_of_group(node, means),

@@ -74,9 +74,10 @@ constexpr int grave_part_of(int rack_risk) { return rack_risk & ~1; }
 // The part that is for owner and shadow on one machine. It outweighs the rest.
 int machine_risk(const Company& company, const Fleet& fleet);
 
-// Whether the customer, which is discharged, is a border, and the other border has a seat on the node.
+// Whether the customer, which is discharged, is a border, and the other of its pair has a seat on the node.
 inline bool meets_other_border(const Customer& customer, const Node* node) {
-  return node != nullptr && node->usage.borders > 0 && customer.is_border();
+  return node != nullptr && customer.is_border() &&
+         node->usage.borders_by_pair.contains(customer.config().pair());
 }
 
 // Why `node` cannot take the seat, if it cannot.

@@ -33,6 +33,7 @@ struct Usage {
   std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
   std::map<std::string, int64_t>
       inherited;  // the load that its shadows or standbys would take on, by the rack that is lost
+  std::map<config::PairNumber, int64_t> borders_by_pair;
   std::map<int64_t, int64_t> large_loads;  // how many of its customers bring each
 };
 

@@ -50,7 +50,7 @@ struct Charge {
   bool arriving = false;
   bool leaving = false;
   bool shadow = false;
-  bool border = false;
+  config::PairNumber border_pair = 0;  // none for a customer
   int64_t load = 0;
   int64_t sessions = 0;
   std::vector<std::string> partners;

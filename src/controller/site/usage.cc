@@ -26,7 +26,10 @@ void apply(const Charge& charge, int64_t sign) {
   usage.tables += sign * charge.tables;
   if (charge.primary != nullptr) add_to(usage.inherited, charge.primarys_rack, sign * charge.inherited);
   if (charge.shadow) usage.shadows += sign;
-  if (charge.border) usage.borders += sign;
+  if (charge.border_pair != 0) {
+    usage.borders += sign;
+    add_to(usage.borders_by_pair, charge.border_pair, sign);
+  }
   for (const std::string& partner : charge.partners) add_to(usage.load_with, partner, sign * charge.load);
 }
 
@@ -68,7 +71,7 @@ std::vector<Charge> charges_of(const Customer& customer, Fleet& fleet) {
       charge.reserved = customer.reserved_bytes();
       charge.cpu_us_per_s = customer.cpu_us_per_s(is(owner, *node) ? Seat::owner : Seat::shadow);
     }
-    charge.border = customer.is_border() && (stays || is(gate, *node));
+    if (customer.is_border() && (stays || is(gate, *node))) charge.border_pair = customer.config().pair();
     charge.shadow = is(shadow, *node) && !is(owner, *node);
     if (is(owner, *node) || is(gate, *node)) charge.load = customer.load(node->record.role);
     if (is(owner, *node) && gate) charge.partners.push_back(gate->node);
