@@ -1,16 +1,21 @@
 """A running site gets a second pair of borders, spreads its customers, and gives the pair up again."""
 
+import itertools
 import json
+import threading
 from contextlib import closing
 from typing import Any
 
 import pytest
 from backbone import ASN, CORE_VNI, REFLECTOR, Backbone, Link
 from borders import BehindBorders
+from earlier_builds import LAST_RELEASE, programs_of
+from large_tables import announcements, nlri_of
 from routers import Bird, Frr, Gobgp, Route
-from speaker import VPNV4, Speaker
+from speaker import AS_PATH, NEXT_HOP, ORIGIN, VPNV4, Speaker, encode_attributes, packed, segment, update
 from test_internet_access import DEFAULTS, OTHERS_PUBLIC, TABLE, TARGETS, answers, attach
 from test_other_pes import PE, announcement
+from test_patching import Machines, patch
 from test_tenants import POOLS, TwoSites
 from world import World, eventually
 
@@ -78,6 +83,86 @@ def test_neither_a_router_nor_a_pe_behind_the_reflector_notices(world: World, re
         assert seen_by(links) == before
         assert (set(pe.routes), pe.withdrawn, pe.ended) == (routes, 0, False)
         assert net.site.json("status")["format"] == 5
+
+
+def test_large_tables_that_keep_changing_lose_no_route(world: World) -> None:
+    """Each change makes a thousand of a router's routes better or worse, by the length of their path."""
+    routes = 50_000
+    with closing(BehindBorders(world, Bird, addresses=[REFLECTOR], hosts=4)) as net:
+        net.site_config["borders"]["pairs"] = 2
+        links = [net.add_customer(name, border_pair=1).add_router(65001 + number, daemon=Speaker, families=["ipv4"], hold_s=90)
+                 for number, name in enumerate(["bank", "shop"])]
+        pe = Speaker(world.machine("pe"))
+        pe.machine.attach(CORE_VNI, [f"{PE}/16"], [net.gateways[0].address])
+        net.apply()
+        tell_reflector(net, 2)
+        eventually(lambda: pe.open(pe.dial(REFLECTOR), ASN, [VPNV4]))
+        for number, link in enumerate(links):
+            eventually(lambda: link.router.join(link))
+            link.router.send(announcements(link, number * routes, routes))
+        listeners = {pe: 2 * routes} | {link.router: routes for link in links}
+        eventually(lambda: all(len(each.routes) == count for each, count in listeners.items()))
+        wait_for_sessions(net.site)
+        done = threading.Event()
+
+        def change() -> None:
+            for turn in itertools.count():
+                if done.wait(0.05):
+                    return
+                link, first = links[turn % 2], turn % 2 * routes + turn * 997 % (routes - 1000)
+                path = segment([link.neighbour["asn"], *range(1000, 1001 + turn % 3)])
+                attributes = encode_attributes({ORIGIN: b"\0", AS_PATH: path, NEXT_HOP: packed(link.theirs["ipv4"])})
+                link.router.send(update(attributes, b"".join(map(nlri_of, range(first, first + 1000)))))
+
+        changer = threading.Thread(target=change)
+        changer.start()
+        try:
+            assert "moves 1 customer" in net.site.perch("spread")
+            net.site.perch("spread --pairs 1")
+            net.expect(lambda: clients(net.site) == [2, 2, 0, 0])
+        finally:
+            done.set()
+            changer.join()
+        assert [(len(each.routes), each.withdrawn, each.ended) for each in listeners] == [
+            (count, 0, False) for count in listeners.values()]
+
+
+@pytest.mark.long
+def test_a_second_pair_needs_this_release_and_closes_the_way_back_until_it_is_gone(world: World) -> None:
+    earlier = f"{programs_of(LAST_RELEASE)}/perchd"
+    with closing(BehindBorders(world, perchd=earlier, hold_s=30, hosts=4, controllers=3)) as net, closing(Machines(net.site)):
+        links = [net.add_customer(name).add_router(65001 + number, [Route(prefix)])
+                 for number, (name, prefix) in enumerate([("bank", A), ("shop", B)])]
+        net.start()
+        eventually(lambda: A in links[1].router.prefixes() and B in links[0].router.prefixes())
+        net.wait_until_well()
+        before = seen_by(links)
+
+        def go_to(perchd: str, options: str) -> tuple[int, str]:
+            net.site.perchd = perchd
+            return patch(net.site, f'{options} --to "$({perchd} --version)"')
+
+        net.site_config["borders"]["pairs"] = 2
+        for options, cause in [("--only controller,io", "host-0 does not speak format 6"), ("--only host", None)]:
+            status, output = go_to("perchd", options)
+            assert status == 0, output
+            if cause:
+                with pytest.raises(Exception, match=cause):
+                    net.apply()
+        net.apply()
+        net.configure_reflector()
+        wait_for_sessions(net.site)
+        assert "moves 1 customer" in net.site.perch("spread")
+        status, output = go_to(earlier, "--only host")
+        assert status == 1 and "speaks formats 5-5, but site test is at 6" in output, output
+
+        net.site.perch("spread --pairs 1")
+        net.site_config["borders"]["pairs"] = 1
+        net.apply()
+        status, output = go_to(earlier, "--only controller,io,host")
+        assert status == 0, output
+        net.wait_until_well()
+        assert seen_by(links) == before
 
 
 def test_the_internet_crosses_pairs(world: World) -> None:
