@@ -27,6 +27,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-node-wakes-once-in-a-beat](a-node-wakes-once-in-a-beat.md) | All of a node's heartbeats leave together, and what can wait wakes nobody. Heartbeats are still 10 ms apart on each link. |
 | [a-session-finds-its-path](a-session-finds-its-path.md) | TCP answers a lack of progress by trying shorter segments and the next gateway, and needs to be told nothing about the path. Data leaves a gateway that does not return a sandbox's own packet. |
 | [asking-once-for-all](asking-once-for-all.md) | A gate lets out about one ARP request a second for a core router that answers none, however many of its sandboxes ask. |
 | [borders-and-the-120-seconds](borders-and-the-120-seconds.md) | Border A waits 70 s for a lost sandbox and offers 40 s, and B waits 25 and offers 85. A replacement is told whom to wait for, and since when. |
@@ -1171,7 +1172,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
 | G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |
-| G503b | [A gate that is too slow for its BGP can still lose its sessions](bug-gate-loses-sessions-despite-back-pressure.md) | open |
+| G503b | [A gate that is too slow for its BGP can still lose its sessions](bug-gate-loses-sessions-despite-back-pressure.md) | fixed |
 | G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
@@ -1214,6 +1215,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
 | V24 | [A packet from the backbone still paid for every path and next hop of its prefix](bug-packets-search-all-paths.md) | fixed |
 | W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](bug-backlog-starved-in-a-feed.md) | fixed |
+| WI1 | [A gate that is a little short of time drops all of its busiest customer's packets](bug-shedding-drops-more-than-the-excess.md) | fixed |
 | Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](bug-starved-gate-meets-its-hosts.md) | fixed |
 | Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](bug-no-notice-after-many-restarts.md) | fixed |
 | Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |

@@ -32,9 +32,9 @@ At 15f9ecc, with the same seed and 32 cores to itself, the whole fleet reached t
 machine was full: a node waited for a core for 346 of 372 s, and up to 23,000 customers were unprotected at a time. By 325 s it had lost 14,843 of 33 million packets, some in moves for over 50 ms. Then other work
 took cores too, and the patch stopped at a drain that made no progress.
 
-The scenario has never passed. A switch that drops at random for every node [no longer moves gates](probes-on-a-budget.md). The twin still fails, since its one core leaves the controller no time to answer. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
+The scenario has never passed. A switch that drops at random for every node [no longer moves gates](probes-on-a-budget.md). The twin failed too, since its one core left the controller no time to answer. It passes now that [nodes wake less](a-node-wakes-once-in-a-beat.md) and hosts run by ticks; the scenario has not been played since. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
-**Test.** Expected to fail: `tests/twins/twins_test.cc`: `ASiteThatIsVeryShortOfCpuFailsNothingOver`; `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`. These pass: `tests/sim/lossy_link_test.cc`: `ACoreSwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
+**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`. These pass: `tests/twins/twins_test.cc`: `ASiteThatIsVeryShortOfCpuFailsNothingOver`; `tests/sim/lossy_link_test.cc`: `ACoreSwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
 `ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` `DoNotKeepAGateOnALostPathUntilBfdNotices` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
 `tests/io/reachability_test.cc`: `AStallAndThenABacklogLoseNoPath`; `tests/daemon/etcd_store_test.cc`: `APulseBeatsForALeaderThatIsKeptFromItsCore`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
 

@@ -1,6 +1,6 @@
 # A gate that is too slow for its BGP can still lose its sessions
 
-Bug G503b. Open. Effect: overload.
+Bug G503b. Fixed. Effect: overload.
 
 **Found by** the test of [G503's fix](bug-gate-too-slow-for-bgp.md), after other changes had shifted its timing.
 
@@ -18,8 +18,21 @@ By reading, each opening of the window also lets all sandboxes send at once, as 
 | the same for up to 1 s | 9 of 20 |
 | for 40 ms, and for as long as the rest of the round took, as a real node does | 13 of 50 |
 
-What is left to try is to count segments as they are made, and to hold back retransmissions while the gate is behind.
+**Fix.** Hosts make segments against [their gate's credit](../src/node/README.md#credit), which replaces the window. `spec/credit.pml` came first, and showed only that the queue is bounded if TCP repeats nothing.
+The simulator showed the rest. Each row adds to the one above, and the third on are with hosts that run by ticks.
 
-**Until it is fixed.** Give I/O nodes cores of their own.
+| | seeds that reset sessions | what the trace showed |
+| --- | --- | --- |
+| credit, withheld at the end of a round | 12 of 12 | A gate that catches up has rounds of 340 ms, in which it sends nothing. |
+| a long round passes on what it has, and withholds credit | 12 of 12 | Control from before the sorting lay in the data queue for 1.6 s. |
+| catching up reads that too | 13 of 16 | Both ends' retransmissions keep the gate full by themselves. |
+| a segment is repeated once a second at most | 9 of 16 | After 6 s all sandboxes took their one slice without credit, together. |
+| one such slice for each link | 10 of 20 | TCP repeats once a second anyway. Half of the gate's time goes to heartbeats. |
+| the notice names the gate's delay, and repeats wait for three times that | 0 of 20 | In one, a sandbox had no slice for over 9 s, and a packet went by a withdrawn route. |
+| each sandbox has its slice in 6 s again, at a phase of its own | 0 of 20 | |
 
-**Test.** Expected to fail: `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.
+The seeds 21 to 52 and 19001 to 19052 reset none either. On cores 12 times slower, and not 10, all of 12 seeds reset hundreds: heartbeats and keepalives then fill the gate.
+
+**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`; `tests/node/credit_test.cc`; `tests/host/repeat_filter_test.cc`.
+
+**Cost.** While a gate stays behind, its customers' routing gets one slice in 6 s. It would be better to go on reading UPDATEs and only to write none, but a slice does both. A segment that is truly lost meanwhile is repeated up to 3 s later. A gate of release 0.2.1 withholds nothing, and its hosts are then held only by its echo.

@@ -19,7 +19,7 @@ Bug G503. Fixed. Effect: overload.
 
 Reading more only moves the queue to the fabric. With shedding, one of three real cold starts of 75,000 sessions also had 66 expired hold timers, where four without it had none.
 
-**Fixed in part.** Back pressure. A host knows by the gate's echo which of its segments are unread (`node/segment_window.h`). While more than eight are, and have waited for 15 ms,
+**Fixed in part.** Back pressure. A host knows by the gate's echo which of its segments are unread (a window, since replaced by credit). While more than eight are, and have waited for 15 ms,
 its sandboxes read no UPDATEs. So many changes share each segment, and TCP slows the peers. Timers go on, and so do keepalives and BFD.
 
 | the window closes at | a sandbox works anyway after | sessions reset in the test |
@@ -27,10 +27,10 @@ its sandboxes read no UPDATEs. So many changes share each segment, and TCP slows
 | 32 segments and 40 ms | 2 s | 1,200 |
 | 8 segments and 10 ms, or 15 ms | 6 s | 0 |
 
-With the wider window, retransmissions began before the brake did, and then kept the gate full by themselves. That [still happens](bug-gate-loses-sessions-despite-back-pressure.md)
+With the wider window, retransmissions began before the brake did, and then kept the gate full by themselves. That [still happened](bug-gate-loses-sessions-despite-back-pressure.md)
 with many seeds. Borders and recovering sandboxes are not held back, as they have deadlines. Nor is a host whose own rounds are slow: it took its own lateness for
 the gate's, which `tests/sim/slow_host_test.cc` showed.
 
-**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`. It is expected to fail, as G503b: 19 seeds of 50 reset sessions. So nothing would show it if this fix stopped working.
+**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.
 
 **Cost.** While a gate stays behind, its customers' routing gets as little as one slice in 6 s.

@@ -269,8 +269,6 @@ Time Host::work(Time now, bool liveness_changed) {
     take_turn(now);
   }
   clears_.poll();
-  const Time worked_until = network().now();
-  if (worked_until - now > ownership::kHeartbeat) surroundings_.slow_until = worked_until + 1s;
   if (channels_.is_tick_due(now)) channels_.set_partners(replicas_.partners());
   const Time channels_at = channels_.poll(now);
   return has_long_work() ? now : std::min({pings_at, channels_at, agenda_.next(), recovery_.due_at()});

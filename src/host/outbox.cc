@@ -57,6 +57,10 @@ bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   // New config goes to the shadow at once, and the gate learns of the batch even if no peer does.
   if (std::exchange(written_, provenance).revision != provenance.revision || now >= probe_at())
     unwritten_.push({});
+  if (gate_) {
+    repeats_.thin_out(now, gate_->credit().patience(now), unwritten_);
+    unwritten_.for_each([this](const wire::Frame& /*segment*/) { gate_->credit().spend(1); });
+  }
   const bool awaited = !unwritten_.empty();
   if (awaited) held_.push_back({provenance, held_at_ = now, std::exchange(unwritten_, {})});
   return awaited;
@@ -105,21 +109,19 @@ void Outbox::release_through(Time now, uint64_t index) {
     held.kind = kind;
     awaiting_table_.splice(awaiting_table_.end(), held_, held_.begin());
   }
-  send_released(now);
+  send_released();
 }
 
-void Outbox::set_gates_table(Time now, uint64_t applied_through) {
+void Outbox::set_gates_table(uint64_t applied_through) {
   table_through_ = applied_through;
-  send_released(now);
+  send_released();
 }
 
-void Outbox::send_released(Time now) {
+void Outbox::send_released() {
   while (!awaiting_table_.empty() && awaiting_table_.front().provenance.position.index <= table_through_) {
     Held& held = awaiting_table_.front();
-    held.segments.drain([&](const wire::Frame& frame) {
-      sink_.add_segment(held.kind, held.provenance, frame);
-      gate_->on_segment_sent(now);
-    });
+    held.segments.drain(
+        [&](const wire::Frame& frame) { sink_.add_segment(held.kind, held.provenance, frame); });
     awaiting_table_.pop_front();
   }
 }

@@ -8,6 +8,7 @@
 
 #include "host/feed.h"
 #include "host/gate_sink.h"
+#include "host/repeat_filter.h"
 #include "sandbox/sandbox.h"
 #include "wire/frame_queue.h"
 
@@ -42,12 +43,12 @@ class Outbox {
   Revision revision_sent(Revision written);
 
   // No segment of a later batch than this leaves.
-  void set_gates_table(Time now, uint64_t applied_through);
+  void set_gates_table(uint64_t applied_through);
 
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
   Time release(Time now, Feed::Status shadow, uint64_t head, bool hears_gate);
 
-  [[nodiscard]] bool is_gate_behind(Time now) const { return gate_ && gate_->is_behind_with_segments(now); }
+  [[nodiscard]] bool has_credit(Time now) const { return !gate_ || gate_->credit().is_left(now); }
   [[nodiscard]] bool empty() const { return held_.empty() && awaiting_table_.empty(); }
 
   // As of the last release(): the shadow has the journal behind every segment that has left, and is waited
@@ -73,11 +74,12 @@ class Outbox {
   };
 
   void release_through(Time now, uint64_t index);
-  void send_released(Time now);
+  void send_released();
 
   GateSink sink_;
   node::Watch gate_;
   wire::FrameQueue unwritten_;
+  RepeatFilter repeats_;
   std::list<Held> held_;
   std::list<Held> awaiting_table_;  // the shadow is not waited for any more
   uint64_t table_through_ = 0;

@@ -1,6 +1,7 @@
 #include "host/replica.h"
 
 #include "base/overloaded.h"
+#include "base/random.h"
 #include "bgp/history.h"
 #include "config/admission_digest.h"
 #include "config/bfd_timers.h"
@@ -224,11 +225,14 @@ Time Replica::braked_until(Time now) const {
   const bool waits_for_target = feed_.is_target_late(now) && !is_recovering();
   const Time for_target = waits_for_target ? worked_at_ + CatchUp::kLeastShare * slice_took_ : Time{};
   const Time for_copies = std::min(std::max(holding_.brakes_until(), for_target), worked_at_ + kLongestBrake);
-  if (!outbox_.is_gate_behind(now) || !sandbox()->has_work(true)) return for_copies;
-  // On a slow host the segments may not have left yet, or the gate's echo may wait in our own socket.
-  if (now < host_.slow_until) return for_copies;
+  if (outbox_.has_credit(now) || !sandbox()->has_work(true)) return for_copies;
   if (is_recovering() || is_border()) return for_copies;
-  return std::max(for_copies, std::min(now + ownership::kHeartbeat, worked_at_ + kLongestWaitForGate));
+  // Sandboxes take their slices without credit in turn. All at once would be more than the gate recovers
+  // from.
+  const Duration phase(mix(raw(port_.customer)) % kLongestWaitForGate.count());
+  const Time anyway_at =
+      worked_at_ + kLongestWaitForGate - (worked_at_.time_since_epoch() + phase) % kLongestWaitForGate;
+  return std::max(for_copies, std::min(host_.fabric.next_beat(now + 1ns), anyway_at));
 }
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {

@@ -208,7 +208,7 @@ Time Replica::serve(Time now) {
   const Feed::Awaited awaited = !is_running() ? by_handover : outbox_.empty() ? by_nothing : by_segments;
   const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow, awaited);
   const Time publish_at = publish(now, hears_gate);
-  outbox_.set_gates_table(now, publication_ ? publication_->applied_through() : UINT64_MAX);
+  outbox_.set_gates_table(publication_ ? publication_->applied_through() : UINT64_MAX);
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);

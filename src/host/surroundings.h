@@ -29,7 +29,6 @@ struct Surroundings {
   Request last_request{};
   Tally tally;
   TableLinks table_links;
-  Time slow_until{};  // a round has lately outlasted a heartbeat
   bool is_leaderless = false;
   rpki::Snapshot rpki;
   SnapshotPacer snapshots;

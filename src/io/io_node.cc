@@ -60,6 +60,7 @@ class IoNode final : public node::Member {
     egress_.follow(reachability_.advice());
     reachability_.set_detour_listener(settings.set_source_ports);
     fabric().let_deputy_renew(grantors_.deputy());
+    fabric().give_credit([this] { egress_.flush(); });
   }
 
  private:

@@ -123,6 +123,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   }
   if (header->kind == wire::BundleKind::busy && !in.empty()) [[unlikely]]
     return Bundle{&link, /*expired=*/true, in.rest(), role == security::NodeRole::host};
+  if (header->kind == wire::BundleKind::busy && header->stamp != Time{})
+    link.credit_.on_withheld(now, header->stamp.time_since_epoch());
   header->kind == wire::BundleKind::busy ? on_busy(now, link, std::exchange(header->lease, {}).until)
                                          : count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
@@ -152,6 +154,7 @@ void Fabric::note_heard(Time now, Time arrived_at, Link& link, const wire::Fabri
   if (header.echo >= link.window_at_) {
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
     link.window_at_ = now;
+    link.credit_.on_round_trip(now);
   }
   // A peer may write, and start a term, before it has read anything of ours. Until it knew of us it could
   // send no notice that it is busy, so its silence begins now.
@@ -259,6 +262,7 @@ Time Fabric::poll(Time now) {
   if (now < tend_at_) return tend_at_;
 
   sample_losses(now);
+  if (now >= withheld_at_ + runtime::BusyNotices::kInterval) withhold_credit_if_behind(now, {});
   const Duration stall = own_stall(now);
   const Duration since_tended = now - std::exchange(tended_at_, now);
   // To meet a peer takes several datagrams, and each has to pass through this node's backlog.

@@ -35,6 +35,7 @@
 namespace perch::node {
 
 class DeputyLease;
+class Notices;
 
 struct Bundle {
   Link* from = nullptr;
@@ -112,10 +113,13 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   // The node has finished a piece of this round's work. If the round grows long, its peers are told that it
   // is busy.
   void note_progress(Time now) {
-    if (notice_at_ == kNever) notice_at_ = now + heartbeat();
+    if (notice_at_ == kNever) notice_at_ = (round_began_at_ = now) + heartbeat();
     if (now >= notice_at_) [[unlikely]]
-      send_busy_notices(now);
+      on_long_round(now);
   }
+
+  // Makes this node a gate to credit.h. In a long round, `flush` sends what waits to go outside.
+  void give_credit(std::function<void()> flush) { flush_outside_ = std::move(flush); }
 
   // Sends heartbeats and judges silences.
   Time poll(Time now);
@@ -214,7 +218,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
 
   // fabric_busy.cc
   void prepare_busy_notices(Time now);
-  void send_busy_notices(Time now);
+  void on_long_round(Time now);
+  bool withhold_credit_if_behind(Time now, Duration round_so_far);
   bool is_unread(Link& to, CustomerId customer, Bytes signal);
   void on_busy(Time now, Link& link, Time asked_at);
   void renew_for_deputy(Time now, Link& gate, Time asked_at);
@@ -265,7 +270,10 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   CustomerId (*stuck_on_)() = nullptr;
   std::shared_ptr<DeputyLease> deputy_lease_;
   std::vector<NoticeReader> notice_readers_;
-  std::shared_ptr<const runtime::BusyNotices> notices_;
+  std::shared_ptr<const Notices> notices_;
+  Time withheld_at_{};
+  Time round_began_at_{};
+  std::function<void()> flush_outside_;
   Time notice_at_ = kNever;  // in this round
   std::shared_ptr<std::atomic<uint64_t>> notices_sent_ = std::make_shared<std::atomic<uint64_t>>();
 };

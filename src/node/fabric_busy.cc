@@ -8,7 +8,8 @@
 // A notice does not prove that its sender hears us. So notices count only for a while after its echo last
 // advanced. A customer with BFD may wait less long; see starvation_watch.h.
 //
-// A gate's deputy also asks for leases; see deputy_lease.h.
+// A gate's deputy also asks for leases; see deputy_lease.h. And a gate withholds its hosts' credit (credit.h)
+// by a notice that has its delay in place of a stamp, which release 0.2.1 takes for any other.
 //
 // A host's deputy also names the customer for whom one call does not end, which excuses nothing. Such a
 // notice has a record; see io/handover/crash_watch.h.
@@ -33,6 +34,11 @@ static_assert(ownership::kDoubtAfter + 2 * runtime::BusyNotices::kInterval <
 // Linux joins datagrams whose headers are alike, and gives them to one socket. So an answer to the deputy
 // differs from a heartbeat by an ECN bit.
 constexpr uint8_t kClassOfRenewal = wire::kNetworkControl | 2;
+
+// In a socket, after a round's reading. More would bring a segment's round trip near TCP's timeout.
+constexpr Duration kLongestWaitWithCredit = 30ms;
+
+}  // namespace
 
 class Notices final : public runtime::BusyNotices {
  public:
@@ -70,15 +76,22 @@ class Notices final : public runtime::BusyNotices {
     if (customer != CustomerId{}) write(send, customer, Time{});
   }
 
+  void withhold_credit(Time now, Duration behind_by, absl::FunctionRef<void(const Datagram&)> send) const {
+    write(send, CustomerId{}, lease_ && lease_->asks_at(now) ? now : Time{}, Time(behind_by));
+  }
+
  private:
-  void write(absl::FunctionRef<void(const Datagram&)> send, CustomerId stuck_on, Time asks_at) const {
+  void write(absl::FunctionRef<void(const Datagram&)> send, CustomerId stuck_on, Time asks_at,
+             Time stamp = {}) const {
     const uint64_t number = ++*sent_;
     for (const auto& [incarnation, endpoint, key] : readers_) {
       std::array<uint8_t, wire::FabricHeader::kBytes + wire::RecordHeader::kBytes> room{};
       Writer out(room);
-      wire::write(
-          out,
-          {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation, .lease = {.until = asks_at}});
+      wire::write(out, {.kind = wire::BundleKind::busy,
+                        .from = self_,
+                        .to = incarnation,
+                        .stamp = stamp,
+                        .lease = {.until = asks_at}});
       if (stuck_on != CustomerId{}) (void)wire::write(out, {wire::RecordKind::stuck, stuck_on}, 0);
       if (key) Seals::seal_notice(key->out, port_, endpoint.port, number, out.written());
       send({endpoint, out.written(), wire::kNetworkControl});
@@ -92,8 +105,6 @@ class Notices final : public runtime::BusyNotices {
   CustomerId (*stuck_on_)();
   std::shared_ptr<DeputyLease> lease_;
 };
-
-}  // namespace
 
 void Fabric::prepare_busy_notices(Time now) {
   std::vector<NoticeReader> readers;
@@ -112,12 +123,35 @@ void Fabric::prepare_busy_notices(Time now) {
 }
 
 // The deputy cannot tell a long round from a hang, and is silent for both. The thread itself can.
-void Fabric::send_busy_notices(Time now) {
+// A gate also passes on what it has read so far, or the round would outlast TCP's timeout.
+void Fabric::on_long_round(Time now) {
   notice_at_ = now + runtime::BusyNotices::kInterval;
+  if (flush_outside_) {
+    flush_outside_();
+    for (const auto& [incarnation, link] : links_) {
+      if (!link->gathered_.empty()) room(*link, 0);
+    }
+    batcher_.flush();
+    if (withhold_credit_if_behind(now, now - round_began_at_)) return;
+  }
   if (notices_)
     notices_->write(now, [this](const Datagram& notice) {
       network_.send(runtime::Socket::fabric, {&notice, 1});
     });
+}
+
+bool Fabric::withhold_credit_if_behind(Time now, Duration round_so_far) {
+  if (!flush_outside_ || !notices_) return false;
+  const runtime::Load load = network_.load();
+  const Duration wait =
+      load.is_behind ? std::max(load.fabric_wait, now - network_.control_drained_at()) : Duration{};
+  const Duration behind_by = std::max(wait, round_so_far);
+  if (behind_by < stretched(kLongestWaitWithCredit)) return false;
+  withheld_at_ = now;
+  notices_->withhold_credit(now, behind_by, [this](const Datagram& notice) {
+    network_.send(runtime::Socket::fabric, {&notice, 1});
+  });
+  return true;
 }
 
 // Each customer repeats its signals by its own timer. While either end is behind, the repeats would only add

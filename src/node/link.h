@@ -6,10 +6,10 @@
 
 #include "base/cost.h"
 #include "base/token_bucket.h"
+#include "node/credit.h"
 #include "node/link_verdict.h"
 #include "node/loss_meter.h"
 #include "node/mtu_search.h"
-#include "node/segment_window.h"
 #include "ownership/link_lease.h"
 #include "ownership/signal_port.h"
 #include "runtime/node.h"
@@ -62,8 +62,8 @@ class Link {
   // What has just been sent is more work for the peer than its bytes show.
   void add_work(Cost cost) { unread_newer_ += cost / kByteCost; }
 
-  void on_segment_sent(Time now) { segments_.on_sent(now, echo_); }
-  [[nodiscard]] bool is_behind_with_segments(Time now) const { return segments_.is_closed(now, echo_); }
+  // The peer's, if it is a gate.
+  [[nodiscard]] Credit& credit() { return credit_; }
 
  private:
   friend class Fabric;
@@ -75,7 +75,7 @@ class Link {
   size_t unread_older_ = 0;
   size_t unread_newer_ = 0;
   Time window_at_{};
-  SegmentWindow segments_;
+  Credit credit_;
 
   absl::flat_hash_set<uint64_t> unread_signals_;  // digests; see Fabric::is_unread()
   Time unread_signals_since_{};

@@ -135,6 +135,9 @@ bool Intake::catch_up(Node& node) {
   const size_t outside = is_overloaded() ? kControl : kData;
   read_batch(node, kFabric);
   if (sources_[outside].port) read_batch(node, outside);
+  // Control that came before the sorting began is in the data queue.
+  if (outside == kControl && sources_[kData].has_more && sources_[kData].drained_at <= overloaded_since_)
+    read_batch(node, kData);
   return sources_[kFabric].has_more || sources_[outside].has_more;
 }
 

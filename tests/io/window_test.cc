@@ -124,6 +124,29 @@ TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
   EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
 }
 
+// It is offered twice what it passes on.
+TEST_F(Window, AShedCustomerLosesSomeOfEachMomentsFramesAndNeverAll) {
+  Customer& heavy = add_customer(0);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  for (int turn = 0; turn < 100; ++turn) {
+    const uint64_t dropped_before = drops.counts()[raw(Drop::overload)];
+    for (int round = 0; round < 32; ++round, answer(heavy)) {
+      dispatcher.poll(network.time += 1ms);
+      offer(heavy, 750);
+    }
+    ASSERT_LT(drops.counts()[raw(Drop::overload)] - dropped_before, 32 * 750u);
+  }
+  EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);
+}
+
+TEST_F(Window, AnOverloadedGateQueuesNothingWhileItKeepsUpWithItsSocket) {
+  Customer& heavy = add_customer(0);
+  network.present_load = {.is_overloaded = true};
+  dispatcher.poll(network.time);
+  offer(heavy, 1000);
+  EXPECT_EQ(answer(heavy), 1000u);
+}
+
 TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
   Customer& customer = add_customer(1);
   network.present_load = {.is_overloaded = true, .is_behind = true};

@@ -27,7 +27,7 @@ def assert_caught(options, weakening):
 @pytest.mark.parametrize("options", [
     "-DSTANDBYS=0" + LEASES, THREE_TERMS + LEASES, WITH_STANDBY + LEASES, WITH_CONFIG,
     "-DCONFIG=1 -DTERMS=1 -DGATES=2 -DHOSTS=2", "lease", "lease -DLEADER=1", "table", "table -DEPOCHS=2 -DBATCHES=2",
-    "last_routes", "replay", "bfd"])
+    "last_routes", "replay", "bfd", "credit"])
 def test_the_protocol_keeps_its_promises(options):
     done = check(options)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -58,6 +58,11 @@ def test_every_rule_of_a_copy_is_needed(weakening):
 @pytest.mark.parametrize("weakening", range(1, 13))
 def test_every_rule_of_bfd_is_needed(weakening):
     assert_caught("bfd", weakening)
+
+
+@pytest.mark.parametrize("weakening", range(1, 5))
+def test_every_rule_of_credit_is_needed(weakening: int) -> None:
+    assert_caught("credit", weakening)
 
 
 @pytest.mark.parametrize("weakening", range(1, 7))

@@ -116,28 +116,20 @@ TEST_F(Twin, AFloodThatOverloadsGatesThatForwardHarmsNobodyElse) {
 }
 
 // Packets may be lost meanwhile, so the lab's verdict does not count.
-// Which seeds lose sessions changes with any change of timing, so it plays on until it has seen both
-// outcomes.
 TEST_F(Twin, GatesThatAreTooSlowForTheChurnKeepTheirSessions) {
-  const KnownBug bug("G503b", "sessions were reset");
   Result<lab::Scenario> scenario = lab::load_scenario("tests/scenarios/files/gates-too-slow-for-bgp.yaml");
   ASSERT_TRUE(scenario);
-  bool has_kept_all = false;
-  bool has_lost_some = false;
-  for (; scenario->seed <= 20 && !(has_kept_all && has_lost_some); ++scenario->seed) {
+  for (; scenario->seed <= 20; ++scenario->seed) {
     const Result<lab::Report> report = play(*scenario, {.slowdown = 10}, /*interrupt_after=*/90s);
     ASSERT_TRUE(report);
     EXPECT_GT(report->at("routes_churned"), 1000);
     EXPECT_EQ(report->at("packets_misdelivered"), 0);
     EXPECT_EQ(report->at("session_resets"), 0) << "sessions were reset with seed " << scenario->seed;
-    (report->at("session_resets") == 0 ? has_kept_all : has_lost_some) = true;
   }
-  EXPECT_TRUE(has_kept_all);
 }
 
 // On so slow a core, nodes wait for longer than their peers would without busy notices.
 TEST_F(Twin, ASiteThatIsVeryShortOfCpuFailsNothingOver) {
-  const KnownBug bug("L8", "time 0 was never reached");
   play_and_judge("tests/scenarios/files/slow-site.yaml", {.one_core = true, .slowdown = 3});
   EXPECT_FALSE(logged("event=placed").empty());
   EXPECT_THAT(logged("event=failed_over"), IsEmpty());

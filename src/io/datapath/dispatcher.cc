@@ -390,7 +390,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   // A shed backlog is shortened by degrees, until its frames are in time and it has room for a handover.
   if (customer.shed_from != SIZE_MAX &&
       (now - block.since > kLongestBurst || customer.shed_from > kMaxBytesBehindWindow))
-    customer.shed_from -= std::min(customer.shed_from, block.frames.bytes() / (useless ? 1 : 2));
+    customer.shed_from -= std::min(customer.shed_from, block.frames.bytes() / 8 * (useless ? 7 : 4));
   Backlog kept;  // a block can be more work than a whole window
   readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);

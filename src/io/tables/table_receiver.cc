@@ -225,7 +225,9 @@ void TableReceiver::owe_ack(Customer& customer) {
 
 bool TableReceiver::poll(Time now) {
   spent_at_once_ = 0;
-  for (Cost spent = 0; spent < kSliceCost && !queue_.empty(); queue_.pop_front()) {
+  // While packets wait, one chunk in a round keeps the tables going.
+  const Cost slice = network_.load().is_behind ? kChunkCost : kSliceCost;
+  for (Cost spent = 0; spent < slice && !queue_.empty(); queue_.pop_front()) {
     Customer& customer = *queue_.front();
     customer.table.is_queued = false;
     Stream& stream = *customer.table.stream;
