@@ -25,6 +25,9 @@ A node is too busy above 115% of the mean and above 50,000 packets/s. Gates are 
 copy, and hosts after 15. The planner picks the target as for any move, and declines if the higher of the two loads
 would not fall.
 
+A gate that is also overloaded, or four fifths full by its own measurement, is relieved at once. In `full-site` one was
+full from the moment when the load began. It lost 1.2 million packets from the third second on, until its 3 s were over.
+
 ## What it did
 
 At 2 million packets/s on 27 I/O nodes it made 224 moves while the load rose, and 11 in the next 30 s. The gates then

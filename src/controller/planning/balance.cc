@@ -16,6 +16,12 @@ constexpr size_t kMostAtOnce = 8;  // from one node
 // Three quarters of the difference may change sides, so that the last moves still gain something.
 bool narrows(int64_t moved, int64_t difference) { return 4 * moved <= 3 * difference; }
 
+// It is losing packets, or the next burst will make it.
+bool is_nearly_full(const Node& gate) {
+  return gate.overloaded ||
+         (gate.is_measured_under_load && 5 * gate.usage.load > 4 * gate.measured_capacity_pps);
+}
+
 bool is_pinned(const Customer& customer, const Node& node) {
   return node.name() ==
          (node.record.role == Role::io ? customer.record.chosen_gate : customer.config().preferred_host);
@@ -52,6 +58,7 @@ bool evens_load(const Customer& customer, const Node& from, const Node& to, cons
 }
 
 void Balance::tick(int64_t unix_s) {
+  relieve_full_gates();
   if (cell_.now() < review_at_) return;
   review_at_ = cell_.now() + kReviewInterval;
   peak_.tick(cell_, unix_s);
@@ -62,6 +69,15 @@ void Balance::tick(int64_t unix_s) {
     busy_since_.erase(Seat::owner);
   } else {
     review(Seat::owner);
+  }
+}
+
+// These wait for no review, and for no patience.
+void Balance::relieve_full_gates() {
+  for (const auto& [name, node] : std::as_const(cell_.fleet).nodes()) {
+    if (node.record.role != Role::io || !node.in_service() || !is_nearly_full(node)) continue;
+    const LoadSpread spread = LoadSpread::of(Seat::gate, cell_.fleet);
+    if (spread.is_excessive(node.usage.load)) relieve(node, {"", node.usage.load, spread.mean}, spread);
   }
 }
 

@@ -31,6 +31,7 @@ class Balance {
   };
 
   void withdraw_requests();
+  void relieve_full_gates();
   [[nodiscard]] bool hosts_are_copying() const;
   void review(Seat seat);
   void review_border_hosts();
