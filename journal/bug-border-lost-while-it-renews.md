@@ -9,8 +9,9 @@ Both kept A's copies, so a route is lost only if A is away too, for longer than 
 
 **Cause.** A peer deletes the routes that are still stale when the next session ends (RFC 4724, 4.2). The renewal makes all of B's stale, and they now stay so for as long as the budget takes to send them, which can be 80 s.
 
-**Narrowed.** B now renews only once A has sent its own table, which it knows by A's loan of its share. Before, a second loss of both could find every copy of a route stale.
+**Narrowed.** B now renews only once A has sent its own table, which a notice tells it. Before, a second loss of both could find every copy of a route stale.
 Now A's are not, and A's 40 s are longer than the 30 that B would have offered without the renewal. `PacingOfBoth.ButNotBeforeAHasSentItsTable` shows that.
+The first attempt had B ask for A's share until it got it. The reset then came up to half a second after both had recovered, which failed 4 of 100 seeds of the simulator's `blackout`.
 
 **Why it is not closed.** Only an announcement makes a route fresh, and only a new session changes an offer. So one of three things must give:
 

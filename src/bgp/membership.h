@@ -30,8 +30,9 @@ enum class Notice : uint16_t {
   aged_rd,
   share_wanted,  // these two are between a site's borders again
   share_lent,
-  arriving,   // from a client that is leaving another pair; see border/border_arrivals.cc
-  passed_on,  // the answer
+  arriving,    // from a client that is leaving another pair; see border/border_arrivals.cc
+  passed_on,   // the answer
+  restarting,  // between a site's borders; it stands until it is withdrawn
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

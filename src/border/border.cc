@@ -179,7 +179,7 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
   return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
-                   refresh_reflectors_at_, renew_offers_by_, next_timer()});
+                   refresh_reflectors_at_, next_timer()});
 }
 
 Time Border::next_timer() const {
@@ -379,7 +379,7 @@ void Border::conclude(Time now) {
   }
   release_held_peers();
   if (restart_.active()) advance_restart(now);
-  if (renew_offers_by_ != kNever) renew_offers_if_due(now);
+  if (sibling_.take_end_of_restart()) renew_offers();
   if (!arrivals_.waiting.empty() || !arrivals_.served.empty()) advance_arrivals(now);
   if (sibling_.take_wish_for_share()) lend_share_if_idle(now);
   end_pause_if_due(now);

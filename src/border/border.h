@@ -161,7 +161,6 @@ class Border {
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
-    archive.advisory(renew_offers_by_);
   }
 
   bool finish_loading(bool is_sound);
@@ -216,7 +215,7 @@ class Border {
   void write(PeerContext& context, Peer& peer, Cost allowance);
   void tell_ages(Time now, const Peer& client);
   void advance_restart(Time now);
-  void renew_offers_if_due(Time now);
+  void renew_offers();
   void send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allowance);
   void lend_share_if_idle(Time now);
   void end_pause_if_due(Time now);
@@ -253,7 +252,6 @@ class Border {
   Time reflectors_refreshed_at_{};
   bool has_dropped_copies_ = false;
   Arrivals arrivals_;
-  Time renew_offers_by_ = kNever;
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

@@ -156,16 +156,14 @@ void Border::advance_restart(Time now) {
                             (paused_until_ != kNever && rib_.has_updates(address));
                    }));
   if (progress() != before) for_each_peer([](Peer& /*peer*/) {});
-  if (!restart_.active() && id_ == config::BorderId::b) renew_offers_by_ = now + retention::kPromise;
+  sibling_.say_restarting(now, restart_.active());
+  renew_offers();
 }
 
 // B's offer is what carries the site through a blackout, and an OPEN cannot be amended. A renewal makes our
-// routes stale, and a peer deletes those if we are lost. So it waits while the sibling's are stale too, which
-// has no share to lend until then.
-void Border::renew_offers_if_due(Time now) {
-  if (now < renew_offers_by_ && sibling_.session().established() != nullptr && !sibling_.borrow_share(now))
-    return;
-  renew_offers_by_ = kNever;
+// routes stale, and a peer deletes those if we are lost. So it waits while the sibling's are stale too.
+void Border::renew_offers() {
+  if (id_ != config::BorderId::b || restart_.active() || sibling_.is_restarting()) return;
   for (const Ipv4Address address : outside_) {
     peers_.at(address).peer.renew_offer();
     update_status(address);

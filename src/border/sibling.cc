@@ -23,17 +23,24 @@ class Sibling::Listener final : public bgp::SessionListener {
 
   void on_established(const bgp::Channel& /*channel*/) override {
     for (const Ipv4Address peer : sibling_.lost_) sibling_.send(now_, Notice::lost_peer, peer, true);
+    if (sibling_.are_we_restarting_) sibling_.send(now_, Notice::restarting, {}, true);
     sibling_.named_joined_.clear();
     sibling_.send_joined(now_);
   }
 
-  void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override { sibling_.questions_.clear(); }
+  void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override {
+    sibling_.questions_.clear();
+    end_restart();
+  }
   void on_route_refresh(bgp::AfiSafi /*kind*/) override {}
 
   std::optional<bgp::Notification> on_update(bgp::Channel& /*channel*/, Bytes body) override {
     const auto changes = bgp::read_memberships(attributes_of(body));
     if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
-    for (const Membership& each : changes->withdrawn) sibling_.questions_.erase(subject_of(each));
+    for (const Membership& each : changes->withdrawn) {
+      sibling_.questions_.erase(subject_of(each));
+      if (each.target == notice(Notice::restarting, {})) end_restart();
+    }
     for (const Membership& each : changes->announced) {
       const Ipv4Address peer = subject_of(each);
       if (each.target == notice(Notice::lost_peer, peer)) sibling_.questions_[peer] = now_;
@@ -42,6 +49,7 @@ class Sibling::Listener final : public bgp::SessionListener {
       if (each.target == notice(Notice::lost_client, peer)) sibling_.asked_clients_.insert(peer);
       if (each.target == notice(Notice::covered_client, peer)) sibling_.covered_clients_[peer] = true;
       if (each.target == notice(Notice::client_covered_inside, peer)) sibling_.covered_clients_[peer] = false;
+      if (each.target == notice(Notice::restarting, {})) sibling_.is_it_restarting_ = true;
       if (each.target == notice(Notice::share_wanted, {})) sibling_.wants_share_ = true;
       if (each.target == notice(Notice::share_lent, {}))
         sibling_.share_ours_until_ = sibling_.share_asked_at_ + kLoanTime;
@@ -56,6 +64,8 @@ class Sibling::Listener final : public bgp::SessionListener {
   }
 
  private:
+  void end_restart() { sibling_.has_restart_ended_ |= std::exchange(sibling_.is_it_restarting_, false); }
+
   Sibling& sibling_;
   Time now_;
 };
@@ -128,6 +138,11 @@ bool Sibling::borrow_share(Time now) {
     send(now, Notice::share_wanted, {}, true);
   }
   return now < share_ours_until_;
+}
+
+void Sibling::say_restarting(Time now, bool is_restarting) {
+  if (std::exchange(are_we_restarting_, is_restarting) != is_restarting)
+    send(now, Notice::restarting, {}, is_restarting);
 }
 
 bool Sibling::is_settled(Time now) const {

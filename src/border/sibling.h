@@ -12,7 +12,8 @@
 // Each also names the other sites' borders whose routes it has first-hand, so that neither takes a
 // reflector's copy of those.
 //
-// And one may lend the other its share of the recovery's budget, for a second at a time.
+// And one may lend the other its share of the recovery's budget, for a second at a time. Each says for
+// as long as its restart lasts.
 
 #include <map>
 #include <set>
@@ -65,13 +66,18 @@ class Sibling {
   bool take_wish_for_share() { return std::exchange(wants_share_, false); }
   void lend_share(Time now) { send(now, bgp::Notice::share_lent, {}, true); }
 
+  void say_restarting(Time now, bool is_restarting);
+  [[nodiscard]] bool is_restarting() const { return is_it_restarting_; }
+  bool take_end_of_restart() { return std::exchange(has_restart_ended_, false); }
+
   // It has been up for so long that every peer which reaches both borders has had time to connect.
   [[nodiscard]] bool is_settled(Time now) const;
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(session_, lost_, covered_, questions_, random_);
-    archive.advisory(own_joined_, its_joined_, named_joined_, share_asked_at_, share_ours_until_);
+    archive.advisory(own_joined_, its_joined_, named_joined_, share_asked_at_, share_ours_until_,
+                     are_we_restarting_, is_it_restarting_);
   }
 
  private:
@@ -90,12 +96,15 @@ class Sibling {
   Peers named_joined_;  // of a list that has yet to end
   Time share_asked_at_{};
   Time share_ours_until_{};
+  bool are_we_restarting_ = false;
+  bool is_it_restarting_ = false;
 
   // These are empty between inputs.
   Peers asked_clients_;
   std::map<Ipv4Address, bool> covered_clients_;
   bool has_joined_changed_ = false;
   bool wants_share_ = false;
+  bool has_restart_ended_ = false;
 };
 
 }  // namespace perch::border
