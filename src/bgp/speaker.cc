@@ -1,5 +1,6 @@
 #include "bgp/speaker.h"
 
+#include "base/prefetch.h"
 #include "config/remote_pes.h"
 
 namespace perch::bgp {
@@ -37,6 +38,7 @@ void Speaker::on_segment(Time now, const Envelope& envelope, Bytes bytes, tcp::C
   if (!index) return refuse(envelope, *segment, {});
 
   Peer& peer = peers_[*index];
+  prefetch_between(&peer, &peer + 1);
   PeerContext context = context_at(now);
   if (!peer.on_segment(context, *segment, envelope.ttl)) {
     refuse(envelope, *segment, *peer.session().settings().md5_password);
@@ -324,6 +326,8 @@ void Speaker::poll_peers(PeerContext& context, SegmentSink& out) {
       next_polled_ = static_cast<uint32_t>(index);
       break;
     }
+    if (index + 1 < peers_.size() && glances_[index + 1].deadline <= context.now)
+      prefetch_between(&peers_[index + 1], &peers_[index + 1] + 1);
     CircuitSink sink(peers_[index].key().circuit, out);
     peers_[index].poll(context, sink);
     glance_at(index);

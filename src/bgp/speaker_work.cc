@@ -1,5 +1,6 @@
 // A slice of work: some of the table's own, some reading, some sending. Peers take turns at both.
 
+#include "base/prefetch.h"
 #include "bgp/speaker.h"
 
 namespace perch::bgp {
@@ -9,6 +10,8 @@ namespace {
 constexpr size_t kReadBudget = 512;
 constexpr size_t kWriteBudget = 1024;
 constexpr size_t kPullLimit = 1024;
+
+constexpr size_t kPrefetchedPeers = 64;  // more would not stay in the first cache
 
 // A revision is in effect without a peer that is still not reading after this long.
 constexpr Duration kPatienceWithSlowReaders = 10s;
@@ -26,6 +29,9 @@ const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
 }  // namespace
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
+  // A slice passes over all the peers, and as a rule finds them cold.
+  for (size_t index = 0; index < std::min(peers_.size(), kPrefetchedPeers); ++index)
+    prefetch_between(&peers_[index], &peers_[index] + 1);
   PeerContext context = context_at(now);
   if (has_outdated_routes()) {
     for (Peer& peer : peers_) peer.reprocess_routes(context);

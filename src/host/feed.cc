@@ -229,6 +229,12 @@ Feed::Status Feed::status_of(Incarnation host) const {
   return {found->state == State::asked ? Progress::expected : Progress::absent};
 }
 
+bool Feed::has_sent_all_to_only(Incarnation shadow) const {
+  if (subscribers_.size() != 1 || !targets_.empty() || journal_.checkpoints() != nullptr) return false;
+  const Subscriber& only = subscribers_.front();
+  return only.host == shadow && only.state == State::following && only.sent == journal_.head().index;
+}
+
 bool Feed::Subscriber::is_working(Time now) const {
   return state == State::following && now - progress_at < ownership::kSyncAckTimeout;
 }

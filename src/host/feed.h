@@ -55,6 +55,9 @@ class Feed {
   };
   [[nodiscard]] Status status_of(Incarnation host) const;
 
+  // Only that host follows, by the journal, and it has been sent all of it.
+  [[nodiscard]] bool has_sent_all_to_only(Incarnation shadow) const;
+
   // The shadow is working hard and yet falling behind, so long work should wait for it.
   [[nodiscard]] bool is_crowded(Time now) const;
 

@@ -280,6 +280,7 @@ void Host::attend_to_due(Time now) {
   for (const CustomerId id : due) {
     Replica* replica = replicas_.find(id);
     if (replica == nullptr) continue;
+    replica->prefetch();
     take_queue(now, id, *replica);
     attend(now, id, *replica);
     replica->charge(take_cpu_time());

@@ -164,7 +164,10 @@ Time Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                    if (is_entitled()) return feed_.on_follow(stream, from, follow);
                    host_.channels.send(stream, {port_.customer, NotServing{follow.request}});
                  },
-                 [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
+                 [&](const Applied& applied) {
+                   feed_.on_applied(now, stream, applied.position);
+                   if (release_if_that_is_all(now)) attend_at = kNever;
+                 },
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {

@@ -9,6 +9,7 @@
 //
 // Both serve copies to other hosts.
 
+#include "base/prefetch.h"
 #include "host/brake.h"
 #include "host/follower.h"
 #include "host/head_answerer.h"
@@ -39,6 +40,9 @@ class Replica final : public ownership::ReplicaControl {
 
   // When attend() must deal with what on_frame() has left.
   [[nodiscard]] Time inputs_due_at() const { return is_stirred() ? Time{} : turns_.due_at(); }
+
+  // Starts to fetch what attend() will read of this object.
+  void prefetch() const { prefetch_between(this, &reported_); }
 
   // Takes the queued segments, if they are due. Returns whether they have given an idle sandbox long work.
   bool take_queue(Time now);
@@ -161,6 +165,7 @@ class Replica final : public ownership::ReplicaControl {
   void apply_config(Time now);
   [[nodiscard]] Time timers_due_at() const;
   Time serve(Time now);
+  bool release_if_that_is_all(Time now);
   Time publish(Time now, bool hears_gate);
   void stop_publishing();
   bool mind_gate(Time now);
@@ -205,7 +210,8 @@ class Replica final : public ownership::ReplicaControl {
   Duration slice_took_{};  // the last of its own
   Time go_by_ = kNever;
   bool shut_down_ = false;
-  bool has_worked_ = false;  // since the last batch
+  bool only_segments_wait_ = false;  // for the shadow, as of the last serve()
+  bool has_worked_ = false;          // since the last batch
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner
   node::RateMeter meter_;

@@ -177,10 +177,22 @@ Time Replica::mind_brake(Time now) {
 }
 
 bool Replica::take_queue(Time now) {
+  if (is_owner()) prefetch_between(&fsm_, &fsm_ + 1);
   if (now < turns_.due_at() || !sandbox()->has_queue()) return false;
   const bool had_work = sandbox()->has_work(true);
   holding_.sandbox()->take_queue(outbox_.output());
   return !had_work && has_own_work(now, true) && !is_recovering();
+}
+
+// The usual acknowledgement needs no attend(), which would find the sandbox cold again.
+bool Replica::release_if_that_is_all(Time now) {
+  if (!only_segments_wait_ || !is_running() || reported_.in_effect != reported_.assigned) return false;
+  const Feed::Status shadow = feed_.status_of(fsm_.shadow());
+  const uint64_t head = holding_.journal().head().index;
+  if (shadow.applied != head) return false;
+  feed_.poll(now, fsm_.epoch(), fsm_.shadow());
+  outbox_.release(now, shadow, head, /*hears_gate=*/true);
+  return outbox_.shadow_has_all() && outbox_.empty();
 }
 
 Time Replica::timers_due_at() const {
@@ -213,8 +225,10 @@ Time Replica::serve(Time now) {
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);
   const Time probe_at = is_running() ? outbox_.probe_at() : kNever;
-  return std::min({feed_at, publish_at, release_at, probe_at, mind_brake(now), turns_.due_at(),
-                   is_running() && hears_gate ? timers_due_at() : kNever});
+  only_segments_wait_ = is_running() && hears_gate && outbox_.shadow_has_all() &&
+                        feed_.has_sent_all_to_only(shadow) && !sandbox.has_work(true);
+  return std::min({only_segments_wait_ ? kNever : feed_at, publish_at, release_at, probe_at, mind_brake(now),
+                   turns_.due_at(), is_running() && hears_gate ? timers_due_at() : kNever});
 }
 
 }  // namespace perch::host

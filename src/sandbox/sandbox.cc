@@ -1,5 +1,6 @@
 #include "sandbox/sandbox.h"
 
+#include "base/prefetch.h"
 #include "forwarding/publisher.h"
 #include "sandbox/awaited.h"
 #include "sandbox/copy.h"
@@ -84,7 +85,9 @@ uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output 
 
 // Each by the time of its arrival, so that round trips are measured without the wait.
 void Sandbox::State::take_queue(Output out) {
-  if (!queue.empty()) queue.drain([&](Time at, const wire::Frame& frame) { take(at, frame, out); });
+  if (queue.empty()) return;
+  prefetch_between(this, this + 1);
+  queue.drain([&](Time at, const wire::Frame& frame) { take(at, frame, out); });
 }
 
 uint32_t Sandbox::State::take(Time now, const Input& input, Output out) {

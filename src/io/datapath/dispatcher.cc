@@ -41,21 +41,26 @@ constexpr Duration kLongestWaitForOrder = 10ms;  // in the socket; half of the d
 // At one host. A link's window is 8 ms of work, and a host that is 32 ms behind still counts as heard.
 constexpr uint32_t kWindowsAtOneHost = 4;
 
-// After a full segment. Where ACKs take longer, a beat adds little to their time.
+// After a full segment, a SYN or a FIN. Where ACKs take longer, a beat adds little to their time.
 constexpr Duration kAcksAwaitedFor = 100ms;
 
-bool may_wait_for_beat(Time now, const Customer& customer, const wire::Frame& frame) {
+// A host takes the first change after a longer time than this at once, and others only at its tick.
+constexpr Duration kBusyFor = 1s;
+
+bool may_wait_for_beat(Time now, Customer& customer, const wire::Frame& frame) {
   constexpr uint8_t kAck = 0x10;
   constexpr uint8_t kPush = 0x08;
   constexpr size_t kKeepaliveBytes = 19;
-  if (now < customer.sent_bulk_at + kAcksAwaitedFor) return false;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   if (!packet || packet->protocol != wire::Protocol::tcp) return false;
   Reader in(packet->payload);
   in.take(12);  // ports and sequence numbers
-  const size_t data_bytes = packet->payload.size() - (in.u8() >> 4) * size_t{4};
-  return (in.u8() & ~kPush) == kAck && (data_bytes == 0 || data_bytes == kKeepaliveBytes);
+  const size_t bytes = packet->payload.size() - (in.u8() >> 4) * size_t{4};
+  if ((in.u8() & ~kPush) != kAck || bytes >= Dispatcher::kBulkBytes) customer.bulk_at = now;
+  const bool is_change = bytes != 0 && bytes != kKeepaliveBytes;
+  const bool is_first_change = is_change && now >= std::exchange(customer.changed_at, now) + kBusyFor;
+  return !is_first_change && now >= customer.bulk_at + kAcksAwaitedFor;
 }
 
 void watch_backlog(Time now, Customer& customer) {

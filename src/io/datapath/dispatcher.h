@@ -8,8 +8,8 @@
 // customer is *left to its owner* while that is heard and has all its routes, and goes by its table
 // otherwise.
 //
-// Nobody waits for a keepalive, or for an ACK unless the sandbox has lately sent in bulk. Those are most of
-// all control frames, and each host gets them together, on the gate's beat.
+// Nobody waits for a keepalive, an ACK or a busy customer's small UPDATE, unless a table is on its way. Those
+// are most of all control frames, and each host gets them together, on the gate's beat.
 //
 // A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
@@ -45,9 +45,9 @@ class Dispatcher final : private TableForwarder::Listener {
   void steer(Time now, Customer& customer, const Circuit& circuit, Plane plane, const wire::Frame& frame);
   void finish_group(Time now) { tables_.run(now); }
 
+  static constexpr size_t kBulkBytes = 536;  // a full segment's at least
   static void note_segment_sent(Time now, Customer& customer, Bytes frame) {
-    constexpr size_t kBulkBytes = 536;  // a full segment's at least
-    if (frame.size() >= kBulkBytes) customer.sent_bulk_at = now;
+    if (frame.size() >= kBulkBytes) customer.bulk_at = now;
   }
 
   void hold(Time now, Customer& customer, const wire::Frame& frame);

@@ -98,7 +98,8 @@ struct ForwardingState {
   Backlog punted;  // see dispatcher.h
   Time inspected_until{};
   Time sampled_until{};
-  Time sent_bulk_at{};  // see dispatcher.h
+  Time bulk_at{};  // for these two, see dispatcher.h
+  Time changed_at{};
 };
 
 }  // namespace perch::io
