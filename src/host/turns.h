@@ -22,7 +22,9 @@ class Turns {
   void on_arrival(Time now, sandbox::Urgency urgency, const Ticks& ticks) {
     using enum sandbox::Urgency;
     if (urgency == exchange) on_exchange(now);
-    const bool is_first_change = urgency == change && now >= std::exchange(quiet_at_, now + kQuiet);
+    // One change often comes by several sessions, as a withdrawal must by both reflectors.
+    if (urgency == change && now >= std::exchange(quiet_at_, now + kQuiet)) first_change_at_ = now;
+    const bool is_first_change = urgency == change && now < first_change_at_ + ownership::kHeartbeat;
     if (urgency > change || is_first_change || is_in_exchange(now)) {
       due_at_ = now;
     } else {
@@ -41,6 +43,7 @@ class Turns {
   Time due_at_ = kNever;
   Time exchange_until_{};
   Time quiet_at_{};
+  Time first_change_at_{};
 };
 
 }  // namespace perch::host

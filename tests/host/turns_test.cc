@@ -29,6 +29,8 @@ TEST_F(TurnsTest, AKeepaliveWaitsForTheTickAndAnAckForALaterOne) {
 
 TEST_F(TurnsTest, OnlyAQuietCustomersFirstChangeGoesOutOfTurn) {
   EXPECT_EQ(wait_of(change), 0s);
+  EXPECT_EQ(wait_of(change), 0s) << "the same by another session";
+  now += Ticks::kInterval;
   EXPECT_EQ(wait_of(change), until_tick);
   now += Turns::kQuiet;
   EXPECT_EQ(wait_of(change), 0s);

@@ -59,7 +59,8 @@ bool may_wait_for_beat(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t bytes = packet->payload.size() - (in.u8() >> 4) * size_t{4};
   if ((in.u8() & ~kPush) != kAck || bytes >= Dispatcher::kBulkBytes) customer.bulk_at = now;
   const bool is_change = bytes != 0 && bytes != kKeepaliveBytes;
-  const bool is_first_change = is_change && now >= std::exchange(customer.changed_at, now) + kBusyFor;
+  if (is_change && now >= std::exchange(customer.changed_at, now) + kBusyFor) customer.first_change_at = now;
+  const bool is_first_change = is_change && now < customer.first_change_at + ownership::kHeartbeat;
   return !is_first_change && now >= customer.bulk_at + kAcksAwaitedFor;
 }
 

@@ -98,8 +98,9 @@ struct ForwardingState {
   Backlog punted;  // see dispatcher.h
   Time inspected_until{};
   Time sampled_until{};
-  Time bulk_at{};  // for these two, see dispatcher.h
+  Time bulk_at{};  // for these three, see dispatcher.h
   Time changed_at{};
+  Time first_change_at{};
 };
 
 }  // namespace perch::io
