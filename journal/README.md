@@ -287,6 +287,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN43 | [A partner of a shared service could announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | fixed |
 | KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | open |
 | KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | fixed |
+| KN111b | [A deleted customer's route target can still go to a stranger with offices on other vendors' PEs](bug-retired-target-reaches-other-pes.md) | open |
 | LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
@@ -338,6 +339,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
 | KN2 | [An old disk that no witness exposes can outvote an acknowledged write](bug-unexposed-old-disk.md) | limit |
 | KN51 | [A leader stepped down if etcd was merely slow](bug-slow-etcd-is-taken-for-none.md) | fixed |
+| KN111c | [After going back to 0.2.1, a site's backups could not be restored](bug-backup-after-going-back-is-refused.md) | fixed |
 | N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
 | N3 | [A customer that went on crashing took down its I/O nodes in the end](bug-crash-loop-grows-its-term.md) | fixed |
 | N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |

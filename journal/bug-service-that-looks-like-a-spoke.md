@@ -19,4 +19,4 @@ Bug SX9b. Limit. Effect: isolation.
 
 **What to do.** Give parties that must not reach each other different tenants. Other vendors' PEs name none, so there list the service's targets in `vpn.shared_targets`.
 
-**Test.** `GetNoAnswersToThePacketsOfAPartnerThatOffersNoRoute` in `tests/forwarding/strangers_test.cc` has both cases. A test that expected silence had the same inputs as its spoke, so no build could pass both.
+**Test.** `GetNoAnswersToThePacketsOfAPartnerThatOffersNoRoute` in `tests/forwarding/strangers_test.cc` has both cases. A test that expected silence to a ping had the same inputs as its spoke. A build could leave pings unanswered, but not "too big", which quotes the sender's packet too.

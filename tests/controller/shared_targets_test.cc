@@ -243,7 +243,7 @@ TEST_F(SharedTargets, ADeletedCustomersLabelGoesToNoOtherTenantAtItsAddress) {
   replace_leader();
   expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
   const auto is_of_a_label = [](const Entry& entry) {
-    return decode<VacatedRecord>(entry.value).value().label != config::Label{};
+    return decode<VacatedRecord>(entry.value).value().label.value_or(config::Label{}) != config::Label{};
   };
   const Listing vacated = etcd.list("perch/state/vacated/");
   EXPECT_EQ(std::ranges::count_if(vacated.entries, is_of_a_label), 2) << "one for each label";

@@ -32,7 +32,8 @@ std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_u
 bool RetiredTargets::is_key(CustomerId key) { return (raw(key) ^ kKeyBit) <= raw(kMaxCustomerId); }
 
 config::Hold RetiredTargets::for_backup(CustomerId key, const VacatedRecord& record) {
-  return {.id = raw(key) ^ kKeyBit, .name = record.customer, .retired = true, .tenures = record.tenures};
+  return {
+      .id = raw(key) ^ kKeyBit, .name = record.customer, .retired = true, .tenures = record.retired_targets};
 }
 
 void RetiredTargets::add(CustomerId id, const std::string& customer,
@@ -41,12 +42,9 @@ void RetiredTargets::add(CustomerId id, const std::string& customer,
   const CustomerId key{raw(id) | kKeyBit};
   VacatedRecord& record = records_[key];
   record.customer = customer;
-  record.address = Ipv4Address{};
-  record.label = config::Label{};
-  record.is_retired = true;
   for (const config::Tenure& tenure : tenures) {
-    auto kept = std::ranges::find(record.tenures, tenure.tenant, &config::Tenure::tenant);
-    if (kept == record.tenures.end()) kept = record.tenures.insert(kept, {tenure.tenant});
+    auto kept = std::ranges::find(record.retired_targets, tenure.tenant, &config::Tenure::tenant);
+    if (kept == record.retired_targets.end()) kept = record.retired_targets.insert(kept, {tenure.tenant});
     for (const config::SharedTarget& use : tenure.targets) {
       std::erase_if(kept->targets, [&](const auto& earlier) { return earlier.target == use.target; });
       kept->targets.push_back(use);
@@ -72,7 +70,7 @@ void RetiredTargets::rename(const std::map<std::string, std::string>& tenants) {
 void RetiredTargets::rename(CustomerId key, const std::map<std::string, std::string>& tenants) {
   VacatedRecord& record = records_.at(key);
   bool has_changed = false;
-  for (config::Tenure& tenure : record.tenures) {
+  for (config::Tenure& tenure : record.retired_targets) {
     const auto renamed = tenants.find(tenure.tenant);
     if (renamed == tenants.end()) continue;
     tenure.tenant = renamed->second;
@@ -86,7 +84,7 @@ std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit
   const auto uses = new_external_uses(edits);
   if (uses.empty()) return std::nullopt;
   for (const auto& [key, record] : records_) {
-    for (const config::Tenure& tenure : record.tenures) {
+    for (const config::Tenure& tenure : record.retired_targets) {
       for (const config::SharedTarget& former : tenure.targets) {
         const auto is_known = [&](const std::string& tenant) {
           return tenant == tenure.tenant || config::names_customer(former.with, tenant);

@@ -15,8 +15,8 @@ class RetiredTargets {
  public:
   explicit RetiredTargets(Ledger& ledger) : ledger_(ledger) {}
 
-  // Each customer's are stored as a retired label that nobody can have, which release 0.2.1 keeps and
-  // ignores.
+  // Each customer's are stored under an id that nobody can have. To release 0.2.1 that record holds nothing,
+  // so it drops it. Were it to keep it, its backups would name that id, and no release would restore them.
   static bool is_key(CustomerId key);
   void load(CustomerId key, VacatedRecord record) { records_[key] = std::move(record); }
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }

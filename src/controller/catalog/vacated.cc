@@ -326,13 +326,10 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
   if (records.contains(Vacated::kUnknown)) holds.push_back({raw(Vacated::kUnknown), "unknown"});
   for (auto it = records.rbegin(); it != records.rend(); ++it) {
     const auto& [id, record] = *it;
+    if (RetiredTargets::is_key(id)) holds.push_back(RetiredTargets::for_backup(id, record));
     if (id == Vacated::kUnknown || has_only_counts(record) ||
         (!record.label && all_tenures_of(record).empty()))
       continue;
-    if (RetiredTargets::is_key(id)) {
-      holds.push_back(RetiredTargets::for_backup(id, record));
-      continue;
-    }
     holds.push_back({raw(id), record.customer, record.address, record.label, record.targets, record.tenant,
                      record.is_retired, record.tenures});
   }

@@ -177,11 +177,13 @@ struct VacatedRecord {
   std::optional<MacAddress> mac;  // of one behind EVPN, whose gates have announced it below `mac_sequence`
   Epoch mac_sequence{};
   LastCountsRecord last_counts;
+  std::vector<config::Tenure> retired_targets;  // see catalog/retired_targets.h
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
   [[nodiscard]] Format since(const void* field) const {
     return field == &tenant || field == &is_retired || field == &tenures || field == &hosts_have_let_go ||
-                   field == &mac || field == &mac_sequence || field == &last_counts
+                   field == &mac || field == &mac_sequence || field == &last_counts ||
+                   field == &retired_targets
                ? kTenantFormat
                : Format{};
   }
