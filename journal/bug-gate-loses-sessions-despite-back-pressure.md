@@ -29,9 +29,10 @@ The simulator showed the rest. Each row adds to the one above, and the third on 
 | a segment is repeated once a second at most | 9 of 16 | After 6 s all sandboxes took their one slice without credit, together. |
 | one such slice for each link | 10 of 20 | TCP repeats once a second anyway. Half of the gate's time goes to heartbeats. |
 | the notice names the gate's delay, and repeats wait for three times that | 0 of 20 | In one, a sandbox had no slice for over 9 s, and a packet went by a withdrawn route. |
-| each sandbox has its slice in 6 s again, at a phase of its own | 0 of 20 | |
+| each sandbox has its slice in 6 s again, at a phase of its own | 1 of 104 | On cores 10.5 times slower, and not 10, 15 of 32. Hosts send the gate 150 datagrams a second each. |
+| while credit is withheld, segments go with the heartbeats | 0 of 52 | 3 of 32 on those slower cores. |
 
-The seeds 21 to 52 and 19001 to 19052 reset none either. On cores 12 times slower, and not 10, all of 12 seeds reset hundreds: heartbeats and keepalives then fill the gate.
+To keep stale control for 2.25 s and not 0.75 changed nothing. There is still a cliff: on cores 11 times slower, 19 of 20 seeds reset sessions before the last row. Heartbeats and keepalives then fill the gate.
 
 **Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`; `tests/node/credit_test.cc`; `tests/host/repeat_filter_test.cc`.
 

@@ -30,8 +30,12 @@ class GateSink final : public wire::FrameSink {
     Writer(add(wire::RecordKind::verdict, {circuit}, sizeof verdict)).u8(raw(verdict));
   }
 
-  void add_segment(wire::RecordKind kind, const wire::Provenance& provenance, const wire::Frame& frame) {
-    Writer out(add(kind, frame.port, wire::Provenance::kBytes + frame.bytes.size()));
+  void add_segment(wire::RecordKind kind, const wire::Provenance& provenance, const wire::Frame& frame,
+                   bool is_hurried) {
+    const wire::RecordHeader header{kind, customer_, epoch_, frame.port};
+    const size_t size = wire::Provenance::kBytes + frame.bytes.size();
+    Writer out(is_hurried ? fabric_->add(*gate_, header, size)
+                          : fabric_->add_unhurried(*gate_, header, size));
     wire::write(out, provenance);
     out.bytes(frame.bytes);
     tcp::clamp_mss(out.written().subspan(wire::Provenance::kBytes), path_mtu(frame.port.via));

@@ -58,6 +58,7 @@ bool Outbox::on_written(Time now, const wire::Provenance& provenance) {
   if (std::exchange(written_, provenance).revision != provenance.revision || now >= probe_at())
     unwritten_.push({});
   if (gate_) {
+    is_gate_behind_ = gate_->credit().is_withheld(now);
     repeats_.thin_out(now, gate_->credit().patience(now), unwritten_);
     unwritten_.for_each([this](const wire::Frame& /*segment*/) { gate_->credit().spend(1); });
   }
@@ -120,8 +121,9 @@ void Outbox::set_gates_table(uint64_t applied_through) {
 void Outbox::send_released() {
   while (!awaiting_table_.empty() && awaiting_table_.front().provenance.position.index <= table_through_) {
     Held& held = awaiting_table_.front();
-    held.segments.drain(
-        [&](const wire::Frame& frame) { sink_.add_segment(held.kind, held.provenance, frame); });
+    held.segments.drain([&](const wire::Frame& frame) {
+      sink_.add_segment(held.kind, held.provenance, frame, !is_gate_behind_);
+    });
     awaiting_table_.pop_front();
   }
 }

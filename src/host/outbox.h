@@ -92,6 +92,7 @@ class Outbox {
   std::optional<Time> slow_at_;  // the last time, until it has been prompt for a while
   Time held_at_{};               // the latest batch
   bool awaits_first_copy_ = false;
+  bool is_gate_behind_ = false;  // at the last batch; segments then share the heartbeats' datagrams
   bool alone_ = false;
   bool seems_alone_ = false;  // to the gate
 };
