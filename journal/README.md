@@ -79,6 +79,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [take-away-first](take-away-first.md) | What a revision adds stays dark until all that it or an earlier one removed has left the sandbox and its gate. The sandbox needs to know nothing of sales or tenants for that. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 | [two-borders-copies](two-borders-copies.md) | A sandbox still infers which copy is older, under [numbered rules](../src/border/rules.md) that Spin checks. Following one border for each RD lost in the model. |
+| [what-a-border-waits-for](what-a-border-waits-for.md) | A border follows each pointer for many prefixes at once, which takes two fifths off a route and half off a change. Its pages keep their format, and replay is only a little cheaper than the owner's work. |
 | [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which is an open bug. |
 
 ## Packets and the machine
