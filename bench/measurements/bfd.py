@@ -12,7 +12,7 @@ from typing import Any
 from harness import ROOT, Invalid, Run, at_most  # type: ignore[import]
 from harness.passage import cpu_seconds, world_for  # type: ignore[import]
 
-CUSTOMERS, ROUTERS = 40, 12
+CUSTOMERS, ROUTERS = 60, 8
 INTERVAL_MS = 50
 WINDOW_S = 10
 OPTIONAL = True
@@ -20,16 +20,18 @@ KEYS = {"bfd_exchange_us": None, "bfd_exchange_frr_us": None, "bfd_vs_frr": at_m
 
 
 def add_customers(net: Any, machine: Any) -> list[str]:
-    """Returns bfdd's peers."""
+    """Returns bfdd's peers. It takes its source from the subnet, so each session has one of its own."""
     peers = []
     for number in range(1, CUSTOMERS + 1):
-        vni, routers = 2000 + number, [f"10.1.{number}.{2 + each}" for each in range(ROUTERS)]
-        machine.attach(vni, [f"{router}/24" for router in routers], net.site.io_addresses)
-        net.add_customer(
-            f"c{number}", vpn={},
-            circuits=[{"name": "lan", "vni": vni, "switches": [machine.address], "addresses": [f"10.1.{number}.1/24"]}],
-            static_routes=[{"prefix": f"172.24.{each}.0/24", "via": [router]} for each, router in enumerate(routers)])
-        peers += [f"peer 10.1.{number}.1 local-address {router} interface vx{vni}" for router in routers]
+        vni, mac = 2000 + number, f"02:00:00:00:01:{number:02x}"
+        ours, routers = ([f"10.1.{number}.{4 * each + end}" for each in range(ROUTERS)] for end in (1, 2))
+        machine.attach(vni, [f"{router}/30" for router in routers], net.site.io_addresses)
+        # All namespaces share the kernel's limit on the other kind.
+        machine.run("\n".join(f"ip neighbour add {each} lladdr {mac} dev vx{vni} nud permanent" for each in ours))
+        circuit = {"name": "lan", "vni": vni, "switches": [machine.address], "addresses": [f"{each}/30" for each in ours]}
+        routes = [{"prefix": f"172.24.{each}.0/24", "via": [router]} for each, router in enumerate(routers)]
+        net.add_customer(f"c{number}", vpn={}, circuits=[circuit], static_routes=routes).config["identity"]["mac"] = mac
+        peers += [f"peer {each} interface vx{vni}" for each in ours]
     return peers
 
 

@@ -20,7 +20,7 @@ class GateBfd : public SeatsTest {
  protected:
   explicit GateBfd(std::string forwarding = {})
       : SeatsTest({.name = "c", .sessions = {6, 6}, .ipv6 = 0.5, .bfd = 1, .bfd_ms = 50},
-                  {.io_nodes = 3, .hosts = 4}, {.pps = 1000, .size_bytes = 128}, std::move(forwarding)) {
+                  {.io_nodes = 3, .hosts = 4}, {.pps = 1000, .size_bytes = 128, .framing = lab::LoadFraming::plain}, std::move(forwarding)) {
     for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
     underlay.set_filter(
         [this](Ipv4Address from, const Datagram& datagram) { return observe(from, datagram); });
