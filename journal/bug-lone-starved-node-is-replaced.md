@@ -10,7 +10,7 @@ Bug Z62. Limit. Effect: overload.
 
 **Tried.** Waiting for such a node, which is what Perch did before. That cost the sessions (Z20), which is worse.
 
-**Narrowed.** Since [BFD runs at the gate](bfd-at-the-gate.md), an owner is waited for.
+**Narrowed.** Since [BFD runs at the gate](bfd-at-the-gate.md), an owner is waited for, and so is a gate whose kernel can answer all its sessions.
 
 **Test.** Expected to fail: `tests/sim/starved_member_test.cc`: `StarvedAlone.IsNotReplaced`.
 

@@ -3,7 +3,7 @@
 // A BFD packet that is just like the session's last needs only its time noted. User space has checked that
 // one in full, and made a record of it; see io/bfd/README.md.
 
-#include "fib/packet.h"
+#include "fib/rewrite.h"
 
 namespace perch::fib {
 
@@ -25,19 +25,37 @@ struct BfdSample {
   }
 };
 
+// The gate's own packet, from its IP header on.
+struct BfdReply {
+  static constexpr u32 kWords = (kIpv6Bytes + 8 + sizeof(BfdSample::control)) / sizeof(u32);
+  static constexpr u32 kIpv4Words = kWords - (kIpv6Bytes - kIpv4Bytes) / sizeof(u32);
+
+  u32 words[kWords];
+  u64 way;  // as in Adjacency; zero if only user space may send
+  Nanos least_gap;
+};
+
 struct BfdRecord {
   BfdSample sample;
+  BfdReply reply;
 
   // Written by all lanes.
   Nanos heard_at;
   u64 packets;
+  Nanos reply_from;  // by then user space should have sent its next packet
 };
+
+template <u32 kWords>
+PERCH_FIB_INLINE void write_reply(u8* ip, const BfdReply& reply) {
+  for (u32 i = 0; i < kWords; ++i) put<u32>(ip + i * sizeof(u32), reply.words[i]);
+}
 
 // For a packet whose IP header has been parsed. False if it cannot be such a one.
 template <class Frame>
 PERCH_FIB_INLINE bool read_bfd(const Frame& frame, const Packet& p, BfdSample& sample) {
   constexpr u32 kUdpBytes = 8 + sizeof(BfdSample::control);
   if (p.protocol != kUdp || (p.is_fragment | p.is_from_backbone) != 0 || p.extension_headers != 0 ||
+      p.packet_bytes != (p.is_ipv6 != 0 ? kIpv6Bytes : kIpv4Bytes) + kUdpBytes ||
       p.transport_at + kUdpBytes != p.packet_at + p.packet_bytes)
     return false;
   const u8* udp = frame.template peek<kUdpBytes>(p.transport_at);
@@ -50,17 +68,13 @@ PERCH_FIB_INLINE bool read_bfd(const Frame& frame, const Packet& p, BfdSample& s
   return true;
 }
 
-// Whether the packet has been taken.
+// The BfdRecord that expects the packet, or zero.
 template <class Memory, class Frame>
-PERCH_FIB_INLINE bool take_bfd(const Memory& memory, const Frame& frame, const Packet& p) {
+PERCH_FIB_INLINE Ref find_bfd(const Memory& memory, const Frame& frame, const Packet& p) {
   BfdSample sample;
-  if (!read_bfd(frame, p, sample)) return false;
+  if (!read_bfd(frame, p, sample)) return 0;
   const Ref found = find(memory, memory.template at<VrfRecord>(p.vrf).bfd_sessions, sample.key());
-  BfdRecord& record = memory.template at<BfdRecord>(found);
-  if (found == 0 || !sample.is_like(record.sample)) return false;
-  __sync_lock_test_and_set(&record.heard_at, p.now);
-  __sync_fetch_and_add(&record.packets, 1);
-  return true;
+  return found != 0 && sample.is_like(memory.template at<BfdRecord>(found).sample) ? found : 0;
 }
 
 }  // namespace perch::fib

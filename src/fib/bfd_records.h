@@ -13,6 +13,15 @@ class BfdRecords {
   struct Heard {
     Time at{};  // the last of them
     uint64_t packets = 0;
+    bool has_reply = false;
+  };
+
+  // It goes back the way that the packet came.
+  struct Reply {
+    Bytes frame;
+    Endpoint its_switch;
+    Duration least_gap{};
+    Time from{};
   };
 
   BfdRecords(Arena& arena, Ref& root) : arena_(arena), account_(arena), root_(root) {}
@@ -21,7 +30,9 @@ class BfdRecords {
 
   // Kernel programs are to take the packets that are like this one, in place of any others of its session.
   // They do not if the tables need the room.
-  void expect(const wire::Frame& frame);
+  void expect(const wire::Frame& frame, const std::optional<Reply>& reply = {});
+  // They send the reply only from then on.
+  void put_off_reply(uint32_t discriminator, Time until);
   void remove(uint32_t discriminator);
   void clear();
 

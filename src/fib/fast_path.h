@@ -129,6 +129,46 @@ PERCH_FIB_INLINE Verdict ask_for_neighbour(const Memory& memory, Packet& p, Circ
   return drop(memory, p, Drop::unresolved);
 }
 
+// A kernel program overloads this: it cannot make bundles, and may not know the underlay's way to the switch.
+template <class Memory>
+PERCH_FIB_INLINE bool can_send(const Memory& /*memory*/, Packet& /*p*/) {
+  return true;
+}
+
+// `mac` and `way` are as in Adjacency.
+PERCH_FIB_INLINE void set_way(Packet& p, const CircuitRecord& out, u64 mac, u64 way) {
+  p.is_bundled = once(out.is_bundled);
+  p.neighbour_mac = mac & (Adjacency::kResolved - 1);
+  p.switch_address = way >> 32;
+  p.switch_port = static_cast<u16>(way >> 16);
+  p.out_vni = out.vni;
+}
+
+// For a packet to the sandbox. While the gate's thread is late, each usual BFD packet is turned into the
+// gate's.
+template <class Memory, class Frame>
+PERCH_FIB_INLINE Verdict take_bfd(const Memory& memory, const Frame& frame, Packet& p) {
+  const Ref found = p.stage == Stage::kernel ? find_bfd(memory, frame, p) : 0;
+  if (found == 0) return Verdict::punt;
+  BfdRecord& record = memory.template at<BfdRecord>(found);
+  const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
+  const u64 way = record.reply.way;
+  // User space takes it that the kernel can answer what it takes.
+  set_way(p, in, p.source_mac, way);
+  p.hash = p.ports = scramble(p.now);  // as in io/datapath/egress.cc
+  if (way != 0 && !can_send(memory, p)) return Verdict::punt;
+  __sync_lock_test_and_set(&record.heard_at, p.now);
+  __sync_fetch_and_add(&record.packets, 1);
+  count_received(memory, p);
+  if (way == 0 || p.now < once(record.reply_from)) return Verdict::drop;
+  __sync_lock_test_and_set(&record.reply_from, p.now + record.reply.least_gap);
+  p.bfd = found;
+  Traffic& traffic = traffic_of(memory, in, p);
+  count(traffic.sent_packets, 1);
+  count(traffic.sent_bytes, sent_bytes(p));
+  return Verdict::send;
+}
+
 // --- Step 1: whose frame it is. Sets `in`, which is zero if it is nobody's.
 
 template <class Memory, class Frame>
@@ -249,11 +289,8 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
   if ((p.is_from_backbone == 0 && has_link_scope(p.is_ipv6 != 0, p.destination)) ||
-      is_for_sandbox(memory, vrf, p)) {
-    if (p.stage != Stage::kernel || !take_bfd(memory, frame, p)) return Verdict::punt;
-    count_received(memory, p);
-    return Verdict::drop;
-  }
+      is_for_sandbox(memory, vrf, p))
+    return take_bfd(memory, frame, p);
   if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
   return would_overtake(memory, vrf, p) ? Verdict::punt : Verdict::undecided;
 }
@@ -351,12 +388,6 @@ PERCH_FIB_INLINE Ref choose_gateway(const Memory& memory, Ref gateways, u64 hash
   return answers(memory, gateway) ? gateway : other_gateway(memory, gateways, first);
 }
 
-// A kernel program overloads this: it cannot make bundles, and may not know the underlay's way to the switch.
-template <class Memory>
-PERCH_FIB_INLINE bool can_send(const Memory& /*memory*/, Packet& /*p*/) {
-  return true;
-}
-
 PERCH_FIB_INLINE bool exceeds_rate_out(CircuitRecord& out, Packet& p) {
   Charge charge{};
   return once(out.is_policed_out) != 0 && !police(out.policer_out, p, sent_bytes(p), charge);
@@ -369,15 +400,6 @@ PERCH_FIB_INLINE Verdict punt_toward(const Memory& memory, Packet& p, Ref circui
       !exceeds_rate_out(memory.template at<CircuitRecord>(circuit), p))
     return Verdict::punt;
   return drop_at(memory, p, circuit, Drop::policer_out);
-}
-
-// `mac` and `way` are as in Adjacency.
-PERCH_FIB_INLINE void set_way(Packet& p, const CircuitRecord& out, u64 mac, u64 way) {
-  p.is_bundled = once(out.is_bundled);
-  p.neighbour_mac = mac & (Adjacency::kResolved - 1);
-  p.switch_address = way >> 32;
-  p.switch_port = static_cast<u16>(way >> 16);
-  p.out_vni = out.vni;
 }
 
 // The rest of the way, from the outbound ACL on. `neighbour` is an Adjacency, or zero.

@@ -96,6 +96,7 @@ struct Packet {
   u64 out_vni;
   u32 core_address;
   u32 pe;
+  Ref bfd;  // the BfdRecord whose reply takes the packet's place, if any
   u64 own_mac;
   u64 neighbour_mac;
 };

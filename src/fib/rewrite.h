@@ -22,6 +22,7 @@ PERCH_FIB_INLINE void put(u8* at, u64 value) {
 PERCH_FIB_INLINE u8 outer_traffic_class(const Packet& p) {
   const Service service = p.is_to_backbone != 0 ? p.service : Service::as_marked;
   const u8 ecn = p.traffic_class & kEcnBits;
+  if (p.bfd != 0) return kNetworkControl;
   if (service == Service::priority) return kExpeditedForwarding | ecn;
   return p.traffic_class < (service == Service::ordinary ? kVoicePrecedence : kNetworkControl)
              ? p.traffic_class

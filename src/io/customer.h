@@ -30,6 +30,11 @@ struct Customer : ForwardingState, HandoverState {
     Time until{};
   };
 
+  // For which this node's thread may stall.
+  [[nodiscard]] Duration own_bfd_silence() const {
+    return is_gate() && !(bfd.is_in_kernel && may_use_kernel) ? bfd_silence : Duration::max();
+  }
+
   bool has_forwarding_host = false;  // by the site's config
   Duration bfd_silence = Duration::max();
   node::StarvationWatch starvation;

@@ -137,7 +137,7 @@ class IoNode final : public node::Member {
   std::set<CustomerId> held_;       // those that are not dropped
   node::DroppedCustomers dropped_;  // the others
   std::set<CustomerId> with_bfd_;   // of those held: they cannot wait for a host that is busy
-  Duration shortest_bfd_silence_ = Duration::max();  // of those, or of one that was among them lately
+  Duration shortest_bfd_silence_ = Duration::max();  // for this thread, now or lately
   // All that is kept of a deleted customer. A restore may bring it back with a term that this node has left.
   struct LastTerm {
     Epoch epoch{};
@@ -401,7 +401,6 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.gate.set_bfd_silence(customer.bfd_silence);
     with_bfd_.erase(customer.id);
     if (customer.bfd_silence != Duration::max()) with_bfd_.insert(customer.id);
-    shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customer.bfd_silence);
     reachability_.gateways().configure(config->revision, config->site.core);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
@@ -595,6 +594,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
   bfd_.follow(now, customer);
+  shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customer.own_bfd_silence());
   const Time data_at = customer.awaits_announcements ? customer.opened_at + Merge::kAnnouncedWithin : kNever;
   const Time evpn_at = evpn_routes_.follow(now, customer);
   dispatcher_.review(customer);
@@ -759,7 +759,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (all) {
     shortest_bfd_silence_ = Duration::max();
     for (const CustomerId id : with_bfd_)
-      shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customers_.at(id)->bfd_silence);
+      shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customers_.at(id)->own_bfd_silence());
     inbound_.report(report);
     dropped_.report(report);
     customers.insert(held_.begin(), held_.end());

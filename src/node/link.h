@@ -54,6 +54,7 @@ class Link {
   [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
   [[nodiscard]] Time last_heard_at() const { return last_heard_at_; }
   [[nodiscard]] const wire::LeaseRenewal& renewal() const { return lease_.received(); }
+  [[nodiscard]] Time leases_end_at() const { return lease_.ends_at(); }  // that this node has granted
   [[nodiscard]] const wire::SwitchMtus& switch_mtus() const { return mtu_.to_switches; }
 
   // So much is still unread at the peer that more might overflow its socket.

@@ -25,7 +25,9 @@ Time StarvationWatch::poll(Time now, Duration bfd_silence, std::span<const Watch
 
   const bool has_stalled = fabric_.has_stalled(late->incarnation());
   if (!has_stalled && fabric_.liveness(late->incarnation()) != Liveness::doubted) return kNever;
-  const Duration left = patience(bfd_silence) - fabric_.idle_for(now, *late);
+  // A gate's deputy has its leases renewed only for as long as BFD can bear that.
+  const Duration left =
+      std::max(patience(bfd_silence) - fabric_.idle_for(now, *late), late->leases_end_at() - now);
   if (left > Duration{}) return now + left;
   if (has_stalled) given_up_ = late->incarnation();
   return kNever;

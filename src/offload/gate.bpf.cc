@@ -150,6 +150,17 @@ PERCH_INLINED bool read_outer_headers(const Hook& hook, Uplink& own, Packet& p) 
   return headers.are_plain(bytes);
 }
 
+// Returns the frame's EtherType, which is at that offset.
+template <uint32_t kWords, class Hook>
+PERCH_INLINED uint8_t* write_bfd_reply(const Hook& hook, uint32_t offset, const Packet& p) {
+  const Tables memory;
+  if (!memory) return nullptr;
+  uint8_t* type = bytes_at<sizeof(uint16_t) + kWords * sizeof(uint32_t)>(hook.context, offset);
+  if (type != nullptr)
+    fib::write_reply<kWords>(type + sizeof(uint16_t), memory.at<fib::BfdRecord>(p.bfd).reply);
+  return type;
+}
+
 // From the frame's EtherType on, which is at that offset.
 template <class Hook>
 PERCH_INLINED bool rewrite_payload(const Hook& hook, uint32_t offset, const Packet& p) {
@@ -160,6 +171,10 @@ PERCH_INLINED bool rewrite_payload(const Hook& hook, uint32_t offset, const Pack
     if (type == nullptr) return false;
     fib::write_tunnel(type + kPacketAt, p);
     fib::rewrite_ip(type + kPacketAt + fib::kTunnelBytes, p);
+  } else if (p.bfd != 0) {
+    type = p.is_ipv6 != 0 ? write_bfd_reply<fib::BfdReply::kWords>(hook, offset, p)
+                          : write_bfd_reply<fib::BfdReply::kIpv4Words>(hook, offset, p);
+    if (type == nullptr) return false;
   } else {
     if ((type = bytes_at<kPacketAt + fib::kRewrittenBytes>(hook.context, offset)) == nullptr) return false;
     fib::rewrite_ip(type + kPacketAt, p);

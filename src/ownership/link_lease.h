@@ -41,6 +41,7 @@ class LinkLease {
     received_ = std::max(received_, renewal);
   }
 
+  [[nodiscard]] Time ends_at() const { return ends_at_; }
   [[nodiscard]] const wire::LeaseRenewal& sent() const { return sent_; }
   [[nodiscard]] const wire::LeaseRenewal& received() const { return received_; }
 

@@ -6,8 +6,11 @@ import sys
 from contextlib import closing
 
 import pytest
+from backbone import Backbone
 from borders import BehindBorders
 from hosts import Host, Ping
+from routers import Bird
+from test_bfd_at_the_gate import add_routers, watch
 from world import REAL_ROOT, eventually
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -44,4 +47,16 @@ def test_the_kernel_forwards_on(spare_core, world):
         ping.stop()
         assert max(ping.round_trips_ms()) < 100
         assert backbone.site.customer("acme")["gate"] == gate
+        backbone.assert_no_reset()
+
+
+def test_the_kernel_keeps_bfd_up(spare_core, world):
+    with closing(Backbone(world, Bird, io_apart=True)) as backbone:
+        site, taps = backbone.site, watch(backbone, add_routers(backbone))
+        before = site.customer("acme")
+        os.sched_setaffinity(site.processes[before["gate"]].pid(), [spare_core])
+        subprocess.run([sys.executable, "-c", HOG.replace("0.3", "0.7"), str(spare_core)], check=True)
+        for number, tap in enumerate(taps):
+            tap.expect_only_up(f"router {number}")
+        assert site.customer("acme")["epoch"] == before["epoch"]
         backbone.assert_no_reset()

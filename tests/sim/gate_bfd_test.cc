@@ -41,19 +41,21 @@ class GateBfd : public SeatsTest {
       return false;
     }
     const bool is_ours = std::ranges::count(site.io_nodes(), from, &Machine::address) != 0;
+    bool has_bfd = false;
     std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes tagged) {
       Buffer copy;
       wire::Frame frame{{vni}, tagged};
       wire::remove_tags(frame, copy);
       const auto packet = bfd_in(frame.bytes);
       if (!packet) return;
+      has_bfd = true;
       not_up += packet->state != wire::BfdState::up;
       if (!is_ours) return;
       ++from_gates;
       if (packet->state == wire::BfdState::up) first_up.try_emplace(packet->my_discriminator, timeline.now());
       if (packet->diagnostic == wire::BfdDiagnostic::detection_time_expired) ++timeouts;
     });
-    return !is_ours && are_routers_silent && from == switch_address(lab::SwitchRole::customers);
+    return has_bfd && !is_ours && are_routers_silent;
   }
 
   void note_published(Ipv4Address to, const wire::Record& record) {

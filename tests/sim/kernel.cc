@@ -76,6 +76,13 @@ Kernel::Decision Kernel::decide(Time now, Ipv4Address from, Bytes datagram) {
   wire::write_vxlan(out, circuit);
   const MutableBytes room = out.extend(size);
   fib::write_sent_frame(frame, packet, room.subspan(tag_bytes_of(circuit)));
+  if (packet.bfd != 0) {
+    using fib::BfdReply;
+    (packet.is_ipv6 != 0
+         ? fib::write_reply<BfdReply::kWords>
+         : fib::write_reply<BfdReply::kIpv4Words>)(&room[tag_bytes_of(circuit) + fib::kEthernetBytes],
+                                                   own_view_.at<fib::BfdRecord>(packet.bfd).reply);
+  }
   wire::insert_tags(room, circuit);
   return decision;
 }

@@ -28,6 +28,15 @@ class StarvedGate : public SeatsTest {
     timeline.run_for(1s);
   }
 
+  // One session allows as much silence as before, and its router is too slow for the kernel to go by.
+  void keep_the_kernel_from_answering() {
+    Json config = lab_config();
+    Json& bfd = config["neighbours"][0]["bfd"];
+    bfd = {{"interval_ms", 2 * plan.customer(0).bfd_interval / 1ms}, {"multiplier", 2}};
+    apply(config);
+    timeline.run_for(3s);
+  }
+
   Duration longest_delay() { return expect_that_nobody_noticed().delay.quantile(1); }
 
  private:
@@ -75,6 +84,7 @@ class StarvedGateWithFastBfd : public StarvedGate {
 };
 
 TEST_F(StarvedGateWithFastBfd, StopsOnlyJustBeforeTheFailover) {
+  keep_the_kernel_from_answering();
   Machine& gate = holder_of("gate");
   gate.starve();
   timeline.run_for(2s);
@@ -84,9 +94,24 @@ TEST_F(StarvedGateWithFastBfd, StopsOnlyJustBeforeTheFailover) {
   EXPECT_LT(total.worst_gap, 60ms);
 }
 
+TEST_F(StarvedGateWithFastBfd, IsNotReplacedWhileItsKernelAnswers) {
+  timeline.run_for(2s);
+  const Json epoch = get(customer).at("epoch");
+  for (const Duration span : {140ms, 700ms, 2500ms}) starve_for(holder_of("gate"), span);
+  EXPECT_EQ(get(customer).at("epoch"), epoch);
+  EXPECT_LT(longest_delay(), 5ms);
+}
+
 // The deputy stops asking in time for a failover, which then does not come.
-TEST_F(StarvedGateWithBfd, DelaysNoPacketIfItIsNotReplaced) {
+TEST_F(StarvedGateWithBfd, ThatItsKernelCannotAnswerDelaysNoPacketIfItIsNotReplaced) {
   const KnownBug bug("G413b", "delay");
+  keep_the_kernel_from_answering();
+  starve_for(holder_of("standby"), 80ms);
+  starve_for(holder_of("gate"), 700ms);
+  EXPECT_LT(finish().delay.quantile(1), 100ms);
+}
+
+TEST_F(StarvedGateWithBfd, DelaysNoPacketIfItIsNotReplaced) {
   starve_for(holder_of("standby"), 80ms);
   starve_for(holder_of("gate"), 700ms);
   EXPECT_LT(finish().delay.quantile(1), 100ms);

@@ -69,6 +69,42 @@ bool is_sound(const fib::BfdEntry& entry) {
          (!entry.hop || entry.source.family == entry.peer.family);
 }
 
+// Nothing if it may not leave.
+const Circuit* write_frame(ShortFrame& out, const Customer& customer, const BfdSession& session,
+                           wire::BfdPacket packet) {
+  if (customer.bfd.has_grace)
+    packet.multiplier = BfdGrace::multiplier_for(session.interval(), packet.multiplier);
+  fib::add_bfd_frame(out, session.entry, packet);
+  const Circuit* circuit = session.entry.hop ? customer.attachment.find_circuit(out.frame.port.vni) : nullptr;
+  if (circuit == nullptr || customer.attachment.check_outbound(*circuit, out.frame.bytes)) return nullptr;
+  if (session.via != Ipv4Address{}) out.frame.port.via = session.via;
+  return circuit;
+}
+
+// From then on the thread counts as late.
+Time kernel_replies_from(const BfdSession& session) { return session.sent_at + session.interval() * 5 / 4; }
+
+// The kernel has no timer, so its packet waits for the peer's. That must leave the peer some time to spare.
+void leave_to_kernel(Customer& customer, const BfdSession& session, const wire::Frame& frame,
+                     MacAddress sender) {
+  const fib::BfdEntry& entry = session.entry;
+  const Duration interval = session.interval();
+  const Duration peers_interval = std::max(session.heard.desired_tx_us, entry.said.required_rx_us) * 1us;
+  const bool may_reply = entry.hop && entry.hop->port == frame.port && entry.hop->to == sender &&
+                         wire::wants_periodic_packets(entry.said, session.heard) &&
+                         interval * 3 / 2 + peers_interval <= entry.said.multiplier * interval;
+  ShortFrame out;
+  const Circuit* circuit = may_reply ? write_frame(out, customer, session, entry.said) : nullptr;
+  const Endpoint* its_switch = circuit != nullptr && circuit->framing == config::Framing::plain
+                                   ? circuit->find_switch(frame.port.via)
+                                   : nullptr;
+  if (its_switch == nullptr) return customer.vrf->bfd().expect(frame);
+  // A little less than the shortest gap, as the peer's packets are delayed unevenly.
+  customer.vrf->bfd().expect(frame,
+                             {{out.frame.bytes, *its_switch, interval * (wire::kShortestBfdGap - 5) / 100,
+                               kernel_replies_from(session)}});
+}
+
 // Otherwise the sandbox may be minding the detection times itself.
 bool is_owners_list(const Customer& customer) {
   return customer.bfd.is_complete &&
@@ -235,6 +271,7 @@ void BfdEngine::store(Time now, Customer& customer, const fib::BfdEntry& entry) 
   const fib::BfdEntry before = std::exchange(session.entry, entry);
   session.is_named = true;
   if (!goes_on) begin(now, session);
+  if (std::exchange(customer.bfd.is_in_kernel, false)) agenda_.wake(customer.id);
   if (entry.hop != before.hop) session.via = {};
   if (entry.hop != before.hop || session.has_ended()) session.send_at = now;
   if (entry.heard.poll && !session.has_answered) session.owes_final = true;
@@ -289,7 +326,8 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
   if (!is_taken || packet.poll) {
     leave_kernel(now, customer, session);
   } else if (customer.vrf) {
-    customer.vrf->bfd().expect(frame);
+    session->is_in_kernel = false;
+    leave_to_kernel(customer, *session, frame, arrival->mac);
   }
   if (is_taken) {
     ++taken_;
@@ -302,10 +340,11 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
 void BfdEngine::read_kernel(Time now, Customer& customer, BfdSession& session) {
   const Time latest = clock(now);
   const Duration stalled = std::exchange(session.stalled_when_read, stalled_);
-  const auto [at, packets] =
+  const auto [at, packets, has_reply] =
       customer.vrf ? customer.vrf->bfd().take(session.discriminator()) : fib::BfdRecords::Heard{};
   if (packets == 0) return;
   taken_in_kernel_ += packets;
+  session.is_in_kernel = has_reply;
   session.heard_at = std::max(session.heard_at, std::min(at - stalled, latest));
 }
 
@@ -313,6 +352,8 @@ void BfdEngine::leave_kernel(Time now, Customer& customer, BfdSession* session) 
   if (session == nullptr || !customer.vrf) return;
   read_kernel(now, customer, *session);
   customer.vrf->bfd().remove(session->discriminator());
+  session->is_in_kernel = false;
+  if (std::exchange(customer.bfd.is_in_kernel, false)) agenda_.wake(customer.id);
 }
 
 bool BfdEngine::follow(Time now, Customer& customer) {
@@ -326,11 +367,17 @@ bool BfdEngine::follow(Time now, Customer& customer) {
   const std::optional<Time> turn = runs ? std::optional(customer.opened_at) : std::nullopt;
   // What it has missed while another node was the gate says nothing.
   if (std::exchange(list.runs_since, turn) != turn && runs) {
-    for (BfdSession& session : list.all()) begin(now, session);
+    for (BfdSession& session : list.all()) {
+      leave_kernel(now, customer, &session);
+      begin(now, session);
+    }
     wake(customer, now);
   }
-  if (std::exchange(list.has_grace, customer.gate.awaits_leader()) < list.has_grace) {
-    for (BfdSession& session : list.all()) session.send_at = now;
+  if (std::exchange(list.has_grace, customer.gate.awaits_leader()) != list.has_grace) {
+    for (BfdSession& session : list.all()) {
+      leave_kernel(now, customer, &session);
+      session.send_at = now;
+    }
     wake(customer, now);
   }
   list.is_covered = runs && may_send(now, customer);
@@ -390,6 +437,11 @@ void BfdEngine::run(Time now, Customer& customer) {
     }
     poll_at = std::min(poll_at, session.send_at);
   }
+  const bool is_in_kernel = customer.may_use_kernel && is_owners_list(customer) &&
+                            std::ranges::all_of(list.all(), [](const BfdSession& each) {
+                              return each.is_in_kernel || each.has_ended();
+                            });
+  if (std::exchange(list.is_in_kernel, is_in_kernel) > is_in_kernel) agenda_.wake(customer.id);
   if (reaches_owner) tell_owner(round);
   wake(customer, poll_at);
 }
@@ -432,6 +484,8 @@ Time BfdEngine::transmit(Round& round, BfdSession& session) {
     if (round.drawn_for++ % kSessionsInStep == 0) round.draw = random_.next();
     session.sent_at = now;
     session.send_at = next_packet_at(fabric_, now, session, round.draw);
+    if (round.may_send)
+      round.customer.vrf->bfd().put_off_reply(said.my_discriminator, kernel_replies_from(session));
   }
   // A lease is renewed without a word to its customers.
   const bool awaits_lease = (session.is_owed || session.owes_final) && round.customer.gate.expects_lease(now);
@@ -439,15 +493,9 @@ Time BfdEngine::transmit(Round& round, BfdSession& session) {
 }
 
 void BfdEngine::send(Round& round, const BfdSession& session, wire::BfdPacket packet) {
-  Customer& customer = round.customer;
-  if (customer.bfd.has_grace)
-    packet.multiplier = BfdGrace::multiplier_for(session.interval(), packet.multiplier);
   ShortFrame out;
-  fib::add_bfd_frame(out, session.entry, packet);
-  const Circuit* circuit = session.entry.hop ? customer.attachment.find_circuit(out.frame.port.vni) : nullptr;
-  if (circuit == nullptr || customer.attachment.check_outbound(*circuit, out.frame.bytes)) return;
-  if (session.via != Ipv4Address{}) out.frame.port.via = session.via;
-  send_for_sandbox(round.now, egress_, customer, out.frame);
+  if (write_frame(out, round.customer, session, packet) == nullptr) return;
+  send_for_sandbox(round.now, egress_, round.customer, out.frame);
   ++sent_;
 }
 

@@ -27,6 +27,7 @@ struct BfdSession {
   bool is_owed = false;  // its last packet was due without a lease, and the owner has not sent it
   bool owes_final = false;
   bool has_answered = false;  // some Poll
+  bool is_in_kernel = false;  // which has taken its last packet, and could have answered it
   bool is_disabled = false;   // as a next hop, in the table
   bool is_named = true;       // by the owner of the list's epoch
 };
@@ -60,6 +61,7 @@ class BfdSessions {
   std::optional<Time> runs_since;  // this node's turn as the gate
   bool is_covered = false;         // the gate could send when it last looked
   bool has_grace = false;
+  bool is_in_kernel = false;  // all sessions are, so they would outlast a stall of this thread
   bool has_left_kernel = false;
   Time poll_at = kNever;
 
