@@ -32,3 +32,7 @@ It also refuted a rule that adopted a session with another discriminator only af
 ## What went
 
 The gate's report of a handover that BFD had cut short, and the leader's two ways to blame a drain on it. The times that derive from BFD stay in `timing.h`, for a gate or an owner of 0.2.1 and for a gate that has no lease.
+
+## A large site
+
+The question for a machine of 32 quiet cores: does `large-site` now settle, is it patched with no reset, and at what packet rate does it lose nothing?
