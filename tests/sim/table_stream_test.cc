@@ -92,6 +92,25 @@ TEST_F(TableStream, NeedsNoWholeTableForAMoveOfHosts) {
   EXPECT_EQ(forwarded_by_hosts(), 0);
 }
 
+class SlowTableStream : public TableStream {
+ protected:
+  SlowTableStream() : TableStream(400'000, SIZE_MAX, /*churn_per_s=*/0) {}
+};
+
+TEST_F(SlowTableStream, IsNotBegunAgainWhileTheNextGateLoadsIt) {
+  Machine& target = spare_io_node();
+  const Ipv4Address owner = holder_of("owner").address();
+  const Json epoch = call("GET", customer)["epoch"];
+  insist(customer + "/move", {{"to", target.name()}});
+  ASSERT_TRUE(timeline.run_until(5s, [&] { return whole_tables(target) == 1; }, 1ms));
+  underlay.set_delay(owner, target.address(), 90ms);
+  timeline.run_for(4500ms);
+  EXPECT_EQ(call("GET", customer)["epoch"], epoch) << "it is still loading, and no other term has started";
+  underlay.set_delay(owner, target.address(), 0ms);
+  EXPECT_TRUE(becomes(customer, "/gate", target.name()));
+  EXPECT_EQ(whole_tables(target), 1) << call("GET", "events").dump(1);
+}
+
 // Keepalives take the high-water mark beyond the table's last change.
 class QuietTableStream : public TableStream {
  protected:

@@ -91,11 +91,21 @@ void note_start(Cell& cell, Customer& customer) {
   cell.save(customer);
 }
 
+// A next gate waits for its table, and any other would have to begin again. The bound is for one that gets none.
+bool is_loading_next_gate(const Cell& cell, const Customer& customer) {
+  const Process& next = customer.latest()->gate;
+  const Link* link = customer.link(next);
+  const proto::GateReport* report = customer.gate_report(next);
+  return next != customer.running()->gate && cell.fleet.up(next) && report != nullptr &&
+         report->table() == proto::GateReport::TABLE_LOADING &&
+         cell.now() < link->term_sent_at + (customer.footprint() >> 20) * 1s;
+}
+
 void note_health(Cell& cell, Customer& customer) {
   const bool served = is_served(customer, cell.fleet);
   if (served && !customer.pending()) {
     customer.stuck_since.reset();
-  } else if (!customer.stuck_since) {
+  } else if (!customer.stuck_since || (served && is_loading_next_gate(cell, customer))) {
     customer.stuck_since = cell.now();
   }
 
