@@ -1056,6 +1056,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | fixed |
 | LK3 | [A host behind a narrow switch port lost its customers' shadows for good, and its drain never ended](bug-narrow-port-stops-copies.md) | fixed |
 | LK6 | [A drain moved a customer to an I/O node that had already found its own path lossy](bug-drain-onto-a-path-known-as-lossy.md) | fixed |
+| LS1 | [A gate's move is begun again and again while its table loads](bug-slow-table-restarts-a-gates-move.md) | fixed |
 | M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
 | M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
 | M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
@@ -1171,7 +1172,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G385 | [On a site that was short of CPU, a new customer failed over as it started](bug-owner-leaves-gate-it-has-just-met.md) | fixed |
 | G410 | [On Linux 6.12 an I/O node fell back to user space, and did not say why](bug-newer-kernels-refuse-the-gate.md) | fixed |
 | G413, KN88 | [A gate whose thread gets no CPU for 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | fixed |
-| G413b | [A gate that gets no CPU stops its kernel for all customers when the fastest BFD there needs a failover](bug-deputy-stops-for-the-fastest-bfd.md) | open |
+| G413b | [A gate that gets no CPU stops its kernel for all customers when a BFD session that the kernel cannot answer needs a failover](bug-deputy-stops-for-the-fastest-bfd.md) | open |
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
 | G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |

@@ -339,7 +339,9 @@ void Links::expire_bfd(Time now, BfdPeer& peer, Duration grace, LinkListener& li
     // A router may drop its BFD session with the BGP session, and without a word. If BGP has come up again
     // since, the path has worked during this silence.
     const BgpStanding bgp = listener.bgp_with(peer.neighbour);
-    const bool fell_with_bgp = bgp.reset_at >= silent_since - detection_time;
+    // A sandbox that has adopted the session has no record of the BGP session that it has replaced.
+    const bool fell_with_bgp =
+        bgp.reset_at ? bgp.reset_at >= silent_since - detection_time : peer.adopted_hop.has_value();
     const bool is_restarting = fell_with_bgp && bgp.up_since >= silent_since;
     const bool is_explained = is_restarting || (fell_with_bgp && !bgp.up_since && bgp.was_reset_on_purpose);
     listener.on_bfd_event(address, is_explained ? BfdEvent::ended_with_bgp : BfdEvent::timed_out);

@@ -41,8 +41,12 @@ class BfdInKernel : public testing::TestWithParam<std::pair<const char*, const c
   }
 
   [[nodiscard]] bool is_taken(const test::Sent& frame) const {
-    Packet packet{now.time_since_epoch().count(),       raw(frame.port.vni), frame.port.via.value,
-                  static_cast<u32>(frame.bytes.size()), 1,                   Stage::kernel};
+    Packet packet{now.time_since_epoch().count(),
+                  raw(frame.port.vni),
+                  frame.port.via.value,
+                  static_cast<u32>(frame.bytes.size()),
+                  1,
+                  Stage::kernel};
     return decide(fib.memory(), UserFrame{frame.bytes}, packet) != Verdict::punt;
   }
 

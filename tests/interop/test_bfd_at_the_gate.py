@@ -104,12 +104,11 @@ def test_with_no_host_a_dead_next_hop_leaves_its_flows_to_the_other(world: World
         acme.config["static_routes"] = [
             {"prefix": OFFICE, "via": [each.address["ipv4"] for each in (one, other)], "bfd": {}}]
         servers = [f"{OFFICE_SERVER}{last}" for last in range(10, 40)]
-        birds = []
         for host, ttl in (one, 101), (other, 201):
             host.run(f"ip route add local {OFFICE} dev lo; echo {ttl} > /proc/sys/net/ipv4/ip_default_ttl")
             (host.machine.folder / "bfd.conf").write_text(f"""router id {host.address["ipv4"]}; protocol device {{}}
                 protocol bfd {{ interface "*" {{ interval 300 ms; }}; neighbor {host.ours["ipv4"]}; }}""")
-            birds.append(host.machine.start("bird", "bird -f -c bfd.conf -s bfd.ctl"))
+            host.machine.start("bird", "bird -f -c bfd.conf -s bfd.ctl")
 
         def answers() -> list[str]:
             script = "\n".join(f"ping -n -c 1 -W 1 {server} || true" for server in servers)
@@ -121,9 +120,9 @@ def test_with_no_host_a_dead_next_hop_leaves_its_flows_to_the_other(world: World
         site.kill(*site.names("host"))
         time.sleep(2)
         assert set(answers()) == {"100", "200"}
-        birds[0].kill()
-        time.sleep(2)
-        assert answers() == ["200"] * len(servers)
+        with one.machine.cut_off():
+            time.sleep(5)
+            assert answers() == ["200"] * len(servers)
 
 
 @pytest.mark.parametrize("roles", [("host", "io"), ("io", "host")], ids=["hosts_first", "gates_first"])

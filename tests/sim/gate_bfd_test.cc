@@ -20,7 +20,9 @@ class GateBfd : public SeatsTest {
  protected:
   explicit GateBfd(std::string forwarding = {})
       : SeatsTest({.name = "c", .sessions = {6, 6}, .ipv6 = 0.5, .bfd = 1, .bfd_ms = 50},
-                  {.io_nodes = 3, .hosts = 4}, {.pps = 1000, .size_bytes = 128, .framing = lab::LoadFraming::plain}, std::move(forwarding)) {
+                  {.io_nodes = 3, .hosts = 4},
+                  {.pps = 1000, .size_bytes = 128, .framing = lab::LoadFraming::plain},
+                  std::move(forwarding)) {
     for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
     underlay.set_filter(
         [this](Ipv4Address from, const Datagram& datagram) { return observe(from, datagram); });
@@ -174,7 +176,12 @@ TEST_F(GateBfd, DisablesADeadNextHopWhileNoHostIsLeft) {
   timeline.run_for(1s);
   EXPECT_GT(sent_to_routers, 100u);
   are_routers_silent = true;
-  timeline.run_for(200ms);
+  timeline.run_for(10s);
+  sent_to_routers = 0;
+  timeline.run_for(1s);
+  EXPECT_GT(sent_to_routers, 100u) << "they still answer ARP";
+  underlay.cut(switch_address(lab::SwitchRole::customers), gate.address());
+  timeline.run_for(4500ms);
   sent_to_routers = 0;
   timeline.run_for(1s);
   EXPECT_EQ(sent_to_routers, 0u);

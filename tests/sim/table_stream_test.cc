@@ -102,7 +102,8 @@ TEST_F(SlowTableStream, IsNotBegunAgainWhileTheNextGateLoadsIt) {
   const Ipv4Address owner = holder_of("owner").address();
   const Json epoch = call("GET", customer)["epoch"];
   insist(customer + "/move", {{"to", target.name()}});
-  ASSERT_TRUE(timeline.run_until(5s, [&] { return whole_tables(target) == 1; }, 1ms));
+  ASSERT_TRUE(timeline.run_until(
+      5s, [&] { return whole_tables(target) == 1; }, 1ms));
   underlay.set_delay(owner, target.address(), 90ms);
   timeline.run_for(4500ms);
   EXPECT_EQ(call("GET", customer)["epoch"], epoch) << "it is still loading, and no other term has started";

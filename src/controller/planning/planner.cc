@@ -91,7 +91,8 @@ void note_start(Cell& cell, Customer& customer) {
   cell.save(customer);
 }
 
-// A next gate waits for its table, and any other would have to begin again. The bound is for one that gets none.
+// A next gate waits for its table, and any other would have to begin again. The bound is for one that gets
+// none.
 bool is_loading_next_gate(const Cell& cell, const Customer& customer) {
   const Process& next = customer.latest()->gate;
   const Link* link = customer.link(next);

@@ -1,9 +1,7 @@
 #include "io/bfd/bfd_engine.h"
 
-#include <spdlog/spdlog.h>
-
+#include "io/bfd/dead_next_hops.h"
 #include "io/datapath/neighbour_proxy.h"
-#include "io/tables/orphaned_table.h"
 #include "io/tables/table_message.h"
 #include "ownership/timing.h"
 #include "wire/udp.h"
@@ -115,40 +113,6 @@ bool is_owners_list(const Customer& customer) {
 bool may_send(Time now, const Customer& customer) {
   return customer.vrf && customer.vrf->has_lease(now) &&
          (customer.vrf->is_usable() || !customer.gate.all_hosts_are(Liveness::long_down));
-}
-
-// A router may be the next hop in the other family too, with no session for that.
-void disable_other_addresses(Customer& customer, Vni circuit, MacAddress router) {
-  constexpr size_t kPage = 64;
-  const auto is_alive = [&](const BfdSession& session) {
-    return !session.has_ended() && session.entry.circuit == circuit && session.entry.hop &&
-           session.entry.hop->to == router;
-  };
-  if (std::ranges::any_of(customer.bfd.all(), is_alive)) return;
-  for (fib::Neighbour after{circuit}; after.circuit == circuit;) {
-    const std::vector<fib::Neighbour> page = customer.vrf->last_neighbours(after, kPage);
-    for (const fib::Neighbour& each : page) {
-      if (each.circuit == circuit && each.mac == router)
-        customer.vrf->disable_next_hop(circuit, each.address);
-    }
-    if (page.size() < kPage) return;
-    after = page.back();
-  }
-}
-
-// With no host, nobody else will. The first hop of a multihop session may be alive, and so may a router that
-// says Down, which it also does if it has missed us.
-void disable_dead_next_hops(Customer& customer) {
-  for (BfdSession& session : customer.bfd.all()) {
-    const fib::BfdEntry& entry = session.entry;
-    if (session.ending != Ending::timed_out || entry.grace != 0s || entry.port != wire::kBfdPort ||
-        entry.circuit == customer.attachment.core().vni || std::exchange(session.is_disabled, true))
-      continue;
-    spdlog::warn("event=next_hop_disabled customer={} address={}", raw(customer.id), entry.peer);
-    mark_table_amended(customer);
-    customer.vrf->disable_next_hop(entry.circuit, entry.peer);
-    if (entry.hop) disable_other_addresses(customer, entry.circuit, entry.hop->to);
-  }
 }
 
 fib::BfdEntry report_of(Time now, const BfdSession& session) {
@@ -297,11 +261,11 @@ void BfdEngine::end(Time now, Customer& customer, BfdSession& session, Ending ho
   session.ending = how;
   session.ended_at = session.send_at = now;
   if (customer.vrf) customer.vrf->bfd().remove(session.discriminator());
-  if (how == Ending::timed_out) agenda_.wake(customer.id);
 }
 
 // RFC 5880, 6.8.6, for a session that is Up.
 bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
+  if (customer.bfd.has_doubts) note_sign_of_life(customer, frame);
   const std::optional<Arrival> arrival = parse(frame);
   BfdSession* session = arrival ? customer.bfd.find(arrival->source, arrival->packet) : nullptr;
   if (session == nullptr || session->has_ended() || session->entry.port != arrival->port ||
@@ -381,7 +345,6 @@ bool BfdEngine::follow(Time now, Customer& customer) {
     wake(customer, now);
   }
   list.is_covered = runs && may_send(now, customer);
-  if (list.is_covered && may_amend_table(customer)) disable_dead_next_hops(customer);
   return list.is_covered && list.is_whole;
 }
 
@@ -443,6 +406,7 @@ void BfdEngine::run(Time now, Customer& customer) {
                             });
   if (std::exchange(list.is_in_kernel, is_in_kernel) > is_in_kernel) agenda_.wake(customer.id);
   if (reaches_owner) tell_owner(round);
+  if (round.may_send && !round.endings.empty()) mind_dead_next_hops(now, egress_, customer);
   wake(customer, poll_at);
 }
 

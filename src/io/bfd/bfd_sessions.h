@@ -23,6 +23,8 @@ struct BfdSession {
   Time sent_at{};
   Time send_at{};  // its next packet, or the next report of its end
   Time ended_at{};
+  Time asked_at{};  // see dead_next_hops.h
+  uint8_t unanswered = 0;
   fib::BfdEntry::Ending ending{};
   bool is_owed = false;  // its last packet was due without a lease, and the owner has not sent it
   bool owes_final = false;
@@ -62,6 +64,7 @@ class BfdSessions {
   bool is_covered = false;         // the gate could send when it last looked
   bool has_grace = false;
   bool is_in_kernel = false;  // all sessions are, so they would outlast a stall of this thread
+  bool has_doubts = false;    // see dead_next_hops.h
   bool has_left_kernel = false;
   Time poll_at = kNever;
 

@@ -131,13 +131,13 @@ void answer_neighbour_request(Time now, Egress& egress, ForwardingState& custome
   if (!reply.empty()) send_for_sandbox(now, egress, customer, {frame.port, reply});
 }
 
-void ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circuit& circuit,
+bool ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circuit& circuit,
                        const IpAddress& address) {
   auto& [asked_at, copies, learned] = customer.table.stream->resolutions;
   const auto own = own_address_toward(circuit, customer.attachment.mac(), address);
-  if (!own || learned >= kMaxLearned || !copies.is_ready(now, kCopies)) return;
+  if (!own || learned >= kMaxLearned || !copies.is_ready(now, kCopies)) return false;
   const auto asked = asked_at.find({circuit.vni, address});
-  if (asked != asked_at.end() && now < asked->second + kRetry) return;
+  if (asked != asked_at.end() && now < asked->second + kRetry) return false;
   std::erase_if(asked_at, [now](const auto& entry) { return now >= entry.second + kRetry; });
   asked_at[{circuit.vni, address}] = now;
   copies.charge(now, kCopies, circuit.switches.size());
@@ -145,6 +145,7 @@ void ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circu
   customer.counters.count_sent(circuit.index, request.size());
   for (const Endpoint its_switch : circuit.switches)
     send(now, egress, customer, circuit, its_switch, request);
+  return true;
 }
 
 void learn_neighbour(Time now, Customer& customer, const wire::Frame& frame) {

@@ -17,7 +17,8 @@ void answer_neighbour_request(Time now, Egress& egress, ForwardingState& custome
 
 // These two are only for a table that the gate may amend; see io/tables/orphaned_table.h.
 
-void ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circuit& circuit,
+// False if it is too soon.
+bool ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circuit& circuit,
                        const IpAddress& address);
 
 // Does nothing unless the frame gives the MAC of a neighbour that the table has, or that was asked for.
