@@ -710,6 +710,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OS3 | [After a narrow detour of two seconds in the underlay, full-size packets vanish and BGP resets again and again, for up to ten minutes](bug-kernel-remembers-a-narrow-path.md) | fixed |
 | OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](bug-damaged-datagrams-hide-a-bad-link.md) | fixed |
 | OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](bug-kernel-path-has-another-next-hop.md) | fixed |
+| PA1 | [A route that is newer than a move's checks can come twice](bug-new-route-in-a-change-of-pair.md) | limit |
 | PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](bug-evpn-router-moves-to-another-leaf.md) | fixed |
 | PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](bug-evpn-old-route-draws-packets-back.md) | fixed |
 | PB3 | [One dead link of four or more resets a protected customer's sessions, though the standby's path is clean](bug-one-dead-link-of-many.md) | fixed |

@@ -32,8 +32,24 @@ RT constraint has no end marker for a target that is added later. So the sandbox
 
 **A wrong guess.** Counting the routes of both pairs as the fewer of the two reset the sessions of a customer at its limit, since a budget is fixed for a slice while the next pair's routes arrive.
 
+**What a tester found.** A border that was short of memory dropped 10,504 of an arriving customer's 28,000 routes, and still answered that it had passed them on. An acknowledgement by TCP says as little of another pair, so those now answer for themselves.
+And a customer that was replaced in a move could withdraw no route for 60 s, as its former pair kept the stale ones; hence rule 19.
+
 **Cost.** Both pairs hold a moving customer's routes twice, so `perch spread` goes in steps of 2,048 routes for each MB of `memory_mb`. A route that is newer than the checks is not covered; see the end of `src/border/rules.md`.
 
 ## Measured
 
 The question for a whole machine: do four pairs converge in 1.25 times direct peering's time, and drain in 3 s, when their 16 seats share hosts with customers?
+
+| `full-site`, alternately on one machine of 32 cores, seeds 83210 to 83212 | converged, s | drain, s | route delay at 99%, ms | verdict |
+| --- | --- | --- | --- | --- |
+| direct peering, af2ea8cd | 32.8, 28.3, 31.1 | 1.3, 1.4, 1.7 | 9, 9, 12 | all pass |
+| four pairs, 3d0ca25c | 41.5, 52.4, 48.3 | 2.9, 2.3, 2.2 | 74, 148, 213 | one passes; two lose 1.5% and 2.8% of the packets |
+
+So the drain is met, and convergence is not: it takes 1.55 times as long. No session was reset and no route was wrong. The losses were not traced. The first that each run names is within 5 s of the load's start, long before the drain,
+where a run with one pair had a gate that was overloaded until the leader relieved it.
+
+The start is no longer bound by one thread, but by the machine, which also plays the gates and the peers. On a slower one (seed 83102), the borders' hosts computed for 59% of the start and waited for a core for 27%.
+There four pairs took 49.8 s and direct peering 57.4, and both lost packets. `double-site` brought up its 150,000 sessions there, and still awaited 11.6 million routes when it was stopped after 230 s.
+
+All 2,479 clients with 7 million routes, on 12 pinned hosts, converged in 15.7 s behind four pairs and drained in 1.5 s. That is one run.

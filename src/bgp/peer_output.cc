@@ -180,6 +180,9 @@ void Peer::Listener::on_route_refresh(AfiSafi kind) {
     if (peer_.session_.established()->tcp().writable() != 0) peer_.send_memberships(context_.now);
   } else if (peer_.exporting_) {
     peer_.refreshes_[family_of(kind)] = true;
+    // A border that asks for our routes again has dropped some.
+    peer_.has_asked_to_pass_on_ = false;
+    peer_.passed_on_at_ = kNever;
   }
 }
 
@@ -215,7 +218,9 @@ void Peer::update_export(PeerContext& context, const PeerConfig& before) {
 
 // A reflector may hold back its routes until this End-of-RIB, so it is never deferred (RFC 4684, 6).
 void Peer::ask_to_pass_on(Time now) {
-  if (!exporting_ || owes_end_of_rib_ || std::exchange(has_asked_to_pass_on_, true)) return;
+  if (!exporting_ || owes_end_of_rib_ || refreshes_.ipv4 || refreshes_.ipv6 ||
+      std::exchange(has_asked_to_pass_on_, true))
+    return;
   const SessionSettings& settings = session_.settings();
   Buffer message;
   encode_membership(message, settings.local_asn, notice(Notice::arriving, {}), settings.router_id);

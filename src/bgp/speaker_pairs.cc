@@ -82,7 +82,8 @@ bool Speaker::advance_change_of_pair(PeerContext& context) {
     return false;
   }
   for (Peer& peer : peers_) {
-    if (peer.is_border() && !is_former_border(peer) && !recovery_.active()) peer.ask_to_pass_on(context.now);
+    if (peer.is_border() && !is_former_border(peer) && !recovery_.active() && !table_.is_sweeping(peer.id()))
+      peer.ask_to_pass_on(context.now);
   }
   Prefix& position = change_of_pair_->compared_up_to;
   if (context.now < may_leave_former_borders_at()) {

@@ -189,7 +189,11 @@ class Border {
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
 
-  void advance_arrivals(Time now);  // border_arrivals.cc
+  // border_arrivals.cc
+  void tell_other_pairs(Time now, bgp::Notice kind, Ipv4Address client);
+  bool has_whole_table_of(Ipv4Address address);
+  void on_notice(Time now, Peer& sender, Target said);
+  void advance_arrivals(Time now);
 
   // border_losses.cc
   void flush_outvoted_reflectors();

@@ -78,7 +78,7 @@ void Border::read_backlogged_client(PeerContext& context) {
 
 void Border::read(PeerContext& context, Peer& peer, Cost allowance) {
   peer.read(context, allowance);
-  if (peer.take_arrival()) arrivals_.waiting.insert(peer.address());
+  for (const Target said : peer.take_notices_about_pairs()) on_notice(context.now, peer, said);
 }
 
 void Border::write(PeerContext& context, Peer& peer, Cost allowance) {

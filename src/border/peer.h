@@ -76,10 +76,11 @@ class Peer {
   void release(Rib& rib);
   // Whether it is time to ask the sibling about this client.
   bool take_question(Time now);
-  bool take_arrival() { return std::exchange(has_arrived_, false); }
-  // Whether it has acknowledged all that it was owed at begin_receipt(). See border_arrivals.cc.
+  // These are in border_arrivals.cc. A receipt is for all that the peer was owed at begin_receipt().
+  std::vector<Target> take_notices_about_pairs() { return std::exchange(notices_about_pairs_, {}); }
   void begin_receipt(Rib& rib);
-  bool has_given_receipt(const Rib& rib);
+  bool ask_for_receipt(Time now, const Rib& rib, bool is_other_pair);  // returns whether it is given
+  void note_receipt();
   // Has the session opened again, gracefully, if it offers the peer less than a new one would.
   void renew_offer() { renews_offer_ = has_short_offer_; }
 
@@ -194,6 +195,7 @@ class Peer {
   void renew(PeerContext& context, tcp::SegmentSink& out);
   [[nodiscard]] Time end_of_rib_deadline() const;
   void give_up_routes(PeerContext& context);
+  static bool is_about_pairs(Target target);
 
   // peer_input.cc
   std::optional<bgp::Notification> on_update(PeerContext& context, bgp::Channel& channel, Bytes body,
@@ -242,9 +244,10 @@ class Peer {
   Time apart_at_ = kNever;  // while a site's border is joined, but not in step
   std::optional<DeadRoutes> dead_routes_;
   std::optional<uint64_t> bytes_to_receipt_;
-  uint64_t sent_prefixes_ = 0;              // in this session
-  std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
-  std::optional<config::PeerRole> role_;    // none for a client
+  std::vector<Target> notices_about_pairs_;  // only from read() until they are taken
+  uint64_t sent_prefixes_ = 0;               // in this session
+  std::optional<TableKey> stale_pes_from_;   // the next table whose stale routes' PEs it is to be told
+  std::optional<config::PeerRole> role_;     // none for a client
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed
   uint32_t ended_targets_ = 0;      // and those for which it has had End-of-RIB
   bool awaits_restart_ = false;     // routes that we have got back since its session began are not yet so
@@ -255,7 +258,6 @@ class Peer {
   bool has_short_offer_ = false;
   bool renews_offer_ = false;
   bool keeps_export_ = false;  // only within renew()
-  bool has_arrived_ = false;   // only from read() until it is taken
   bool only_external_ = false;
   bool owes_end_of_rib_ = false;
   bool owes_end_of_memberships_ = false;

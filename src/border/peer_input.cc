@@ -97,8 +97,8 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
         } else if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
                    membership.origin == bgp::kEndOfTarget) {
           rib.flush_stale_with(address(), membership.target);
-        } else if (is_client() && membership.target == notice(bgp::Notice::arriving, {})) {
-          has_arrived_ = true;
+        } else if (!is_reflector() && is_about_pairs(membership.target)) {
+          notices_about_pairs_.push_back(membership.target);
         } else {
           add_membership(context, membership);
         }

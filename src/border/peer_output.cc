@@ -217,7 +217,10 @@ void Peer::ask_for_routes(PeerContext& context) {
 }
 
 void Peer::Listener::on_route_refresh(AfiSafi kind) {
-  if (kind != AfiSafi::rt_constraint) return context_.rib.refresh(peer_.address(), bgp::family_of(kind));
+  if (kind != AfiSafi::rt_constraint) {
+    peer_.bytes_to_receipt_.reset();
+    return context_.rib.refresh(peer_.address(), bgp::family_of(kind));
+  }
   // These are written at once, so a peer that asks and asks but never reads must not be obliged.
   if (peer_.session_.established()->tcp().writable() != 0) peer_.send_all_memberships(context_);
 }

@@ -1,5 +1,6 @@
 // The west gets a second pair of borders, and its offices go there and back.
 
+#include "../known_bug.h"
 #include "sites.h"
 
 namespace perch::test {
@@ -157,6 +158,16 @@ TEST_F(Pairs, ARouteThatGetsWorseDoesNotLoseToTheOtherPairsLateCopy) {
   expect_to_arrive(west, 3);
 }
 
+TEST_F(Pairs, ARouteThatIsNewerThanTheAnswerIsNotWithdrawn) {
+  const KnownBug bug("PA1", "watch");
+  move(west, 2);
+  expect_to_stay(west, 4s);
+  cut_second_pair_from_east();
+  set_routes(west, kRoutes + 1);
+  ASSERT_TRUE(run_until([&] { return routes_at(east) == 2 * kRoutes + 1; }, 500ms));
+  EXPECT_EQ(watch(east, 3s), 2 * kRoutes + 1);
+}
+
 TEST_F(Pairs, TheSecondCopiesDoNotCountTowardTheLimit) {
   west->configure(now, [](config::Customer& customer) { customer.limits.routes = 4 * kRoutes; });
   move(west, 2);
@@ -201,9 +212,10 @@ TEST_F(Pairs, AReplacementGoesStraightToItsNewPair) {
   expect_to_stay(west, 1s);
   west->crash();
   west->start_replacement(now, 1s);
-  EXPECT_EQ(watch(east, 130s), 2 * kRoutes);
-  EXPECT_TRUE(is_whole());
+  EXPECT_EQ(watch(east, 20s), 2 * kRoutes);
   EXPECT_EQ(seen_outside()["received"], kRoutes) << "the annex's alone";
+  EXPECT_EQ(watch(east, 110s), 2 * kRoutes);
+  EXPECT_TRUE(is_whole());
 }
 
 }  // namespace

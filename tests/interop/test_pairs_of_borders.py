@@ -67,7 +67,8 @@ def test_neither_a_router_nor_a_pe_behind_the_reflector_notices(world: World, re
         net.site_config["borders"]["pairs"] = 2
         net.apply()
         if not is_told_ahead:
-            with pytest.raises(Exception, match=f"border:2a has no session to (border:a|{REFLECTOR})|is not running yet"):
+            cause = f"border:2a has no session to (border:a|{REFLECTOR})|is not running yet"
+            with pytest.raises(Exception, match=cause):
                 net.site.perch("spread")
             assert all(address in net.site.perch(f"reflector-config {reflector.name}") for address in ADDRESSES)
             tell_reflector(net, 2)
@@ -87,10 +88,10 @@ def test_neither_a_router_nor_a_pe_behind_the_reflector_notices(world: World, re
 
 def test_large_tables_that_keep_changing_lose_no_route(world: World) -> None:
     """Each change makes a thousand of a router's routes better or worse, by the length of their path."""
-    routes = 50_000
+    routes, session = 50_000, {"families": ["ipv4"], "hold_s": 90}
     with closing(BehindBorders(world, Bird, addresses=[REFLECTOR], hosts=4)) as net:
         net.site_config["borders"]["pairs"] = 2
-        links = [net.add_customer(name, border_pair=1).add_router(65001 + number, daemon=Speaker, families=["ipv4"], hold_s=90)
+        links = [net.add_customer(name, border_pair=1).add_router(65001 + number, daemon=Speaker, **session)
                  for number, name in enumerate(["bank", "shop"])]
         pe = Speaker(world.machine("pe"))
         pe.machine.attach(CORE_VNI, [f"{PE}/16"], [net.gateways[0].address])
@@ -130,7 +131,8 @@ def test_large_tables_that_keep_changing_lose_no_route(world: World) -> None:
 @pytest.mark.long
 def test_a_second_pair_needs_this_release_and_closes_the_way_back_until_it_is_gone(world: World) -> None:
     earlier = f"{programs_of(LAST_RELEASE)}/perchd"
-    with closing(BehindBorders(world, perchd=earlier, hold_s=30, hosts=4, controllers=3)) as net, closing(Machines(net.site)):
+    net = BehindBorders(world, perchd=earlier, hold_s=30, hosts=4, controllers=3)
+    with closing(net), closing(Machines(net.site)):
         links = [net.add_customer(name).add_router(65001 + number, [Route(prefix)])
                  for number, (name, prefix) in enumerate([("bank", A), ("shop", B)])]
         net.start()
@@ -174,7 +176,8 @@ def test_the_internet_crosses_pairs(world: World) -> None:
         net.apply()
         for link in net.links:
             link.router.serve(link.neighbour["asn"], [link.session], link.theirs, link.routes)
-        eventually(lambda: office.router.prefixes() >= set(TABLE + DEFAULTS) and OTHERS_PUBLIC in upstream.router.prefixes())
+        eventually(lambda: office.router.prefixes() >= set(TABLE + DEFAULTS))
+        eventually(lambda: OTHERS_PUBLIC in upstream.router.prefixes())
         eventually(lambda: answers(office, "203.0.113.129", "8.8.8.8"))
         wait_for_sessions(net.site)
         before = seen_by(net.links)

@@ -12,8 +12,12 @@ BorderClients::BorderClients(const config::Site& site, config::BorderPeer reflec
       asn_(site.asn),
       is_adjacent_(site.core.subnet.contains(IpAddress::from(session_.address))) {
   std::vector<Ipv4Address> addresses = site.borders.value().addresses;
-  const auto defaults = config::default_border_addresses(site.core, site.borders->pair_count());
-  while (addresses.size() < defaults.size()) addresses.push_back(defaults[addresses.size()]);
+  const auto defaults = config::default_border_addresses(site.core, config::kMostPairs);
+  for (auto pair = defaults.begin(); pair != defaults.end() && addresses.size() < site.borders->count();
+       pair += 2) {
+    if (std::find_first_of(pair, pair + 2, addresses.begin(), addresses.end()) == pair + 2)
+      addresses.insert(addresses.end(), pair, pair + 2);
+  }
   for (size_t index = 0; index < addresses.size(); ++index) {
     if (session_.is_peer_of(config::kBorderIds[index % config::kBorderIds.size()]))
       borders_.push_back(

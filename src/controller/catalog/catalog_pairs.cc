@@ -116,7 +116,12 @@ std::optional<Rejection> Catalog::check_change_of_pairs(const Plan& plan) const 
       return conflict({"", fmt::format("customer {} cannot go to pair {} of the borders: {}",
                                        change.before->name(), to, why)});
     };
-    if (from > pairs) return refuse(fmt::format("pair {} must stay until it has left", from));
+    if (from > pairs)
+      return refuse(fmt::format("pair {} must stay until it has left; first run `perch spread --pairs {}`",
+                                from, pairs));
+    if (to > pair_count(cell_.site.get()))
+      return refuse(
+          fmt::format("that must be running first; raise site.borders.pairs to {} by itself", pairs));
     const std::set<PairNumber> former = former_pairs(*change.before, cell_);
     if (former.contains(to)) continue;
     if (!former.empty()) return refuse(fmt::format("it has yet to leave pair {}", *former.begin()));
