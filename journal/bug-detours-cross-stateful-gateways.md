@@ -13,6 +13,10 @@ A gateway that begins to drop BGP also resets some sessions with `hold_s: 3`, on
 
 **Fix.** The two ends no longer have to guess right together. The answer to a repeat goes by every gateway, so the sender searches alone, and its timer backs off only once each gateway has had a try.
 
+That still failed the test in two runs of three, with or without [ticks](hosts-run-by-ticks.md). A timeout that had backed off to 1 s tried the good gateway only every 2 s, and a repeat could undo the step of the end's own timer.
+So the back-off now stops where each gateway is tried once a second, and a repeat moves only an end that has nothing in flight. With both, 17 runs of 17 passed; with the first alone 6 of 7, and with the second alone 1 of 4.
+Forgetting the back-off at any progress passed 8 of 8, but a path that has become slower would then never yield a sample.
+
 **Tried.** Sending the retransmissions by every gateway too. That passed the test with real gateways, but progress then proved nothing about the way, so later routes paid 100 ms again and again. Five tests in virtual time failed.
 
 A gateway that tracks connections and begins to drop BGP still costs its sessions one reset, as the other has not seen their handshakes.

@@ -92,7 +92,7 @@ Verdict Connection::on_unacceptable(Time now, const Segment& segment) {
   if (segment.length() == 0 || opening()) return challenge(now);
   // The peer repeats what we have acknowledged, so it may be our way to it that fails. Once for a round.
   if (acks_due_ == 0 && segment.header.sequence < receiver_.next()) {
-    ++detours_;
+    if (sender_.queued() == 0) ++detours_;  // otherwise our own timer searches, and this would undo its step
     is_repeated_ = true;
   }
   owe_ack();

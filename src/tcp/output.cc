@@ -44,7 +44,11 @@ void Connection::run_timers(Time now, SegmentSink& out) {
   }
   if (sender_.on_timer(now)) {
     out.set_detours(++detours_);
-    if (detours_ % out.ways(tuple_) == 0) sender_.round_trip().back_off();  // once each way has had a try
+    // It backs off once each way has had a try, and only while each is still tried as often as a lone one.
+    const auto ways = static_cast<int>(out.ways(tuple_));
+    RoundTrip& round_trip = sender_.round_trip();
+    if (ways == 1 || (detours_ % ways == 0 && 2 * round_trip.timeout() * ways <= RoundTrip::kMaxTimeout))
+      round_trip.back_off();
   }
   if (now < state_deadline_ && sender_.timeouts() < kMaxTimeouts) return;
   if (state_ != State::time_wait) send_reset(sender_.next(), out);
