@@ -16,7 +16,7 @@ CUSTOMERS, ROUTERS = 60, 8
 INTERVAL_MS = 50
 WINDOW_S = 10
 OPTIONAL = True
-KEYS = {"bfd_exchange_us": None, "bfd_exchange_frr_us": None, "bfd_vs_frr": at_most(1 / 3)}
+KEYS = {"bfd_exchange_us": None, "bfd_exchange_frr_us": None, "bfd_vs_frr": at_most(0.33)}
 
 
 def add_customers(net: Any, machine: Any) -> list[str]:
@@ -28,7 +28,8 @@ def add_customers(net: Any, machine: Any) -> list[str]:
         machine.attach(vni, [f"{router}/30" for router in routers], net.site.io_addresses)
         # All namespaces share the kernel's limit on the other kind.
         machine.run("\n".join(f"ip neighbour add {each} lladdr {mac} dev vx{vni} nud permanent" for each in ours))
-        circuit = {"name": "lan", "vni": vni, "switches": [machine.address], "addresses": [f"{each}/30" for each in ours]}
+        circuit = {"name": "lan", "vni": vni, "switches": [machine.address],
+                   "addresses": [f"{each}/30" for each in ours]}
         routes = [{"prefix": f"172.24.{each}.0/24", "via": [router]} for each, router in enumerate(routers)]
         net.add_customer(f"c{number}", vpn={}, circuits=[circuit], static_routes=routes).config["identity"]["mac"] = mac
         peers += [f"peer {each} interface vx{vni}" for each in ours]
@@ -67,7 +68,8 @@ def play(net: Any, frr: Any) -> dict[str, float]:
     def falls() -> int:
         return sum(peer["session-down"] for peer in json.loads(frr.ask_bfd("show bfd peers counters json")))
 
-    eventually(lambda: [peer["status"] for peer in json.loads(frr.ask_bfd("show bfd peers json"))] == ["up"] * len(peers))
+    eventually(lambda: [each["status"] for each in json.loads(frr.ask_bfd("show bfd peers json"))].count("up")
+               == len(peers))
     time.sleep(5)
     before = falls()
     (ours, theirs), exchanges = spend([nodes, [bfdd]], machine)

@@ -93,7 +93,8 @@ def test_bfd_stays_up_whatever_the_hosts_do(world: World) -> None:
         for name in site.names("host"):
             site.start(name)
         eventually(lambda: site.customer("acme")["protected"])
-        eventually(lambda: {peer.get("bfd", {"state": "up"})["state"] for peer in site.peers("acme").values()} == {"up"})
+        eventually(lambda: [peer["bfd"]["state"] for peer in site.peers("acme").values() if "bfd" in peer]
+                   == ["up"] * len(taps))
         expect_only_up("a new sandbox")
 
 
