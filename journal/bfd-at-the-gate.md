@@ -29,6 +29,40 @@ Both were in code that had been written beside it.
 
 It also refuted a rule that adopted a session with another discriminator only after a restart. To adopt it always is simpler, and holds.
 
+## What an exchange costs
+
+`scripts/bench --only bfd` has 480 sessions at 50 ms with FRR's bfdd, and takes the CPU time of all hosts and I/O nodes less that without BFD. All but the first of the last row alternated, on four cores of a machine with a load of 40 to 70.
+The kernel charges a packet's way to whoever sent it, so bfdd pays for the gate's kernel program, and Perch for the way to bfdd's socket.
+
+| | Perch, µs | bfdd in the same runs, µs | Perch over bfdd |
+| --- | --- | --- | --- |
+| 0.2.1 | 94, 81, 81, 85 | 91, 91, 89, 90 | 1.03, 0.89, 0.91, 0.94 |
+| at the gate, all in user space | 32 | 73 | **0.44** |
+| at the gate, received in the kernel | 2.3, 8.9, 7.6, 9.9, 8.6 | 91, 91, 75, 86, 90 | 0.03, 0.10, 0.10, 0.12, 0.10 |
+
+The goal was a third. User space misses it, presumably since at 5,000 packets a second nearly each wakes the gate. One more run in user space was void, and its logs were lost before anybody saw why.
+A customer's packets leave together on the node's beat, and by one source port, so sending needs no round of its own.
+
+## The kernel answers while the thread is late
+
+The kernel has no timer, but the peer's packet is one. To send every packet so, as xdp-bfd does, would lose ours with each of the peer's, so the kernel answers only when the thread is a quarter of an interval late.
+With the thread kept from its core for 0.7 s, BIRD and FRR at 3 x 100 ms saw only Up, and no term changed. Without it, the customer failed over. That narrows [G413b](bug-deputy-stops-for-the-fastest-bfd.md).
+Hosts need no new word for it: they wait for a starved gate while the leases that they grant still run, and the deputy stops asking in time if any session needs the thread.
+
+## Wrong guesses
+
+An independent test with BIRD found both.
+
+- **A timeout was taken for a router's death.** With no host, a router's hold timer runs out, and BIRD may then drop BFD without a word and go on forwarding. The gate cut it off. It now asks by ARP first, as the sandbox does.
+- **An adopted session was taken to have outlived no reset.** BIRD without graceful restart drops it when the replacement connects, and its timeout then reset the new BGP session.
+
+## What is left
+
+- A disabled next hop stays so until an owner is back. So with no host, a cut of over 3 s from a switch costs the routes by its routers that have BFD.
+- With no host, a neighbour that the config removes or shuts down goes on being sent Up.
+- A router that dies together with both hosts keeps its BGP last routes until the replacement gives it up, as before.
+- [KN77b](bug-standby-lacks-a-new-circuit.md) is a matter of config, and is untouched.
+
 ## What went
 
 The gate's report of a handover that BFD had cut short, and the leader's two ways to blame a drain on it. The times that derive from BFD stay in `timing.h`, for a gate or an owner of 0.2.1 and for a gate that has no lease.
@@ -36,3 +70,17 @@ The gate's report of a handover that BFD had cut short, and the leader's two way
 ## A large site
 
 The question for a machine of 32 quiet cores: does `large-site` now settle, is it patched with no reset, and at what packet rate does it lose nothing?
+
+It was played once, with seed 83101 and a tenth of its packets, to which the lab's probes added about as many.
+
+| | |
+| --- | --- |
+| 41,053 sessions were up after | 14.6 s, with no reset |
+| 31.8 million routes had converged after | 55.7 s |
+| until a rack was killed, at 150 s | no reset, and none of 256 million packets lost |
+| racks patched by then | **2 of 5** |
+| after that | **38,814 resets,** and it had not recovered in three minutes |
+
+The patch was slow because of [LS1](bug-slow-table-restarts-a-gates-move.md), which has been fixed since. So the rack was killed while another was being drained and a third had only just returned.
+Two gates then dropped 40,000 to 150,000 datagrams a second, and one began to move tables out of its full kernel memory. BGP's hold timers ran out after 7 s, and BFD held for 20. Which overload came first was not traced.
+So the second and third questions are still open.
