@@ -54,8 +54,11 @@ void CoreRouter::learn(uint32_t border, Endpoint gate, const MacAddress& mac) {
 bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender) {
   if (frame.type == wire::EtherType::arp) return on_arp(from, frame);
   const auto packet = wire::parse_ip(frame);
-  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
   const bool is_for_gateway = frame.destination == peer_mac(number_);
+  // The members of a VPN probe each other.
+  if (packet && packet->protocol == wire::Protocol::icmp && is_for_gateway)
+    return forward_to_sandbox(now, std::nullopt, *packet);
+  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
   if (const auto border = border_at(packet->source.v4())) {
     const bool is_from_other_shard = peer_with_mac(frame.source).has_value();
     if (!is_from_other_shard) learn(*border, from, frame.source);
@@ -107,17 +110,19 @@ bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
   return true;
 }
 
-void CoreRouter::forward_to_sandbox(Time now, uint32_t border, const wire::IpPacket& packet) {
+bool CoreRouter::forward_to_sandbox(Time now, std::optional<uint32_t> border, const wire::IpPacket& packet) {
   const uint32_t in_site = packet.destination.v4().value - core_address(site_, kFirstSandboxHost).value;
-  if (in_site >= context_.plan.customers_per_site()) return;
+  if (in_site >= context_.plan.customers_per_site()) return false;
   const CustomerPlan& plan = context_.plan.customers_in(site_)[in_site];
   if (Customer* customer = customers_[plan.index]) {
-    customer->peer(border % kBorders).on_client_segment(now, ClientWatch::Sender::border, packet);
-    return send_on(customer->link_of(number_), packet);
+    if (border) customer->peer(*border % kBorders).on_client_segment(now, ClientWatch::Sender::border, packet);
+    send_on(customer->link_of(number_), packet);
+    return true;
   }
-  Link to_its_shard = to_borders_[border];
+  Link to_its_shard = to_borders_[border.value_or(0)];
   to_its_shard.learn(context_.underlay[site_].shards[plan.shard].reflectors.at(number_), peer_mac(number_));
   send_on(to_its_shard, packet);
+  return true;
 }
 
 }  // namespace perch::lab

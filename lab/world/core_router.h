@@ -26,7 +26,8 @@ class CoreRouter {
   void learn(uint32_t border, Endpoint gate, const MacAddress& mac);
   const Link* link_with(Ipv4Address address, uint32_t border);
   bool on_arp(Endpoint from, const wire::EthernetFrame& frame);
-  void forward_to_sandbox(Time now, uint32_t border, const wire::IpPacket& packet);
+  // From that border, or else from another sandbox. False unless it is for one of the site's.
+  bool forward_to_sandbox(Time now, std::optional<uint32_t> border, const wire::IpPacket& packet);
 
   ShardContext& context_;
   const std::vector<Customer*>& customers_;

@@ -29,7 +29,6 @@ def far_route(number):
         bgp.MP_REACH: bgp.mp_reach(VPNV4, bytes(8) + bgp.packed("100.64.0.9"), tagged(prefix(number), 9))}))
 
 
-@pytest.mark.known_bug("KN68", "over their memory")
 @pytest.mark.parametrize("shares_a_host", [True, False], ids=["shared", "control"])
 def test_a_growing_border_takes_no_host_past_its_memory(world, shares_a_host):
     with closing(Network(world, hosts=8, node_settings=f"memory_mb: {MEMORY_MB}")) as net:

@@ -42,6 +42,10 @@ def test_two_sites_behind_borders_are_patched(tmp_path):
     assert report["violations"] == [] and outcomes(report) == ["done", "done"]
 
 
+def test_the_members_of_one_vpn_are_patched(tmp_path):
+    assert outcomes(held(tmp_path, "one-vpn")) == ["done"]
+
+
 def test_hosts_are_given_the_memory_that_a_file_names_for_borders(tmp_path):
     held(tmp_path, "room-for-borders")
 
