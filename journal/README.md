@@ -1193,7 +1193,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN58a | [A gate whose time is stolen in bursts drops its busiest customer's packets](bug-stall-passes-for-a-growing-backlog.md) | fixed |
 | KN60 | [One or two customers lose packets for a tenth of a second, with no fault](bug-one-customer-loses-packets-with-no-fault.md) | open |
 | KN61 | [A drain gives the gates that remain more packets than they can carry](bug-planned-move-overloads-its-target.md) | fixed |
-| KN68 | [A growing border takes its host past `memory_mb`](bug-border-outgrows-its-host.md) | open |
+| KN68 | [A growing border takes its host past `memory_mb`](bug-border-outgrows-its-host.md) | fixed |
 | KN103 | [A change was refused because the only controller was slow to shake hands](bug-slow-handshake-refuses-a-change.md) | fixed |
 | KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
 | KN121, KN59 | [A plain drain of a full site can stall, lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
@@ -1213,6 +1213,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
 | L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
 | L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
+| MV1 | [A VPN's cost grows with the square of its members](bug-large-vpn-probes-every-pair.md) | open |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](bug-waking-hosts-are-failed-over.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |

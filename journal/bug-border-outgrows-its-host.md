@@ -1,6 +1,6 @@
 # A growing border takes its host past `memory_mb`
 
-Bug KN68. Open. Effect: overload.
+Bug KN68. Fixed. Effect: overload.
 
 **Found by** a reading of [G512](bug-lab-ignores-memory-for-borders.md), and then repeated on real processes.
 
@@ -8,8 +8,8 @@ Bug KN68. Open. Effect: overload.
 
 **Cause.** The planner keeps no room for a border to grow. And a border heeds only its own `memory_mb`: on a full host it even keeps routes that it may discard.
 
-**Tried.** No fix. The border would have to be told that its host is full, as a sandbox is, in a way that an older shadow replays alike.
+**Fix.** A border's hosts [keep twice its memory free](room-for-a-border.md), and customers leave for that as soon as a report shows it short. The test passed four times in four.
 
-**Until it is fixed.** Leave each host as much free memory as `borders.memory_mb`.
+**Cost.** A border still heeds only its own `memory_mb`. It can outgrow a host that it has to itself, or one whose customers have nowhere to go, or treble before they have gone.
 
 **Test.** `tests/interop/test_border_outgrows_its_host.py`.

@@ -8,9 +8,9 @@ Bug VD1, VD2. Open. Effect: outage.
 The target held two copies meanwhile, and reached 412 MB (VD2). With 8,000 UPDATEs/s, or with 900 MB, it was protected again.
 
 **Cause.** Each page that changes during a copy is held twice, which took the owner over 80% of its memory. Its journal then falls back to 32 MB, and no longer leads on from the copy.
-The leader plans no room for either. A follower keeps its old copy until the next is whole.
+The leader [keeps room for both](room-for-a-border.md) only where it can, by moving customers away, and here the border alone is too large. A follower keeps its old copy until the next is whole.
 
-**Considered, not tried.** Planning three times a border's size on its hosts, which would leave stored sites with no room for their borders.
+**Considered, not tried.** Sending the journal to the target while it copies, so that the owner keeps none. It needs an acknowledgement that does not count as a shadow's.
 
 **Until it is fixed.** Give the borders' hosts three times a border's memory, and leave `copy_mb_per_s` unset.
 

@@ -38,7 +38,9 @@ The failed handovers were traced, and [moves now converge](moves-converge.md). W
 | packets lost | 36,872 | 168,693 |
 | route delay at 99%; at worst, ms | 524; 2,994 | 164; 1,375 |
 
-In both the first loss was of `branch-224`, with no fault or move to account for it, as in [KN60](bug-one-customer-loses-packets-with-no-fault.md). It was not traced.
+[Faster copies](copies-without-a-pace.md) then brought the drain to 5 to 7 s, with no loss and no route over 500 ms in it. Both runs still lost packets at other times, at a gate that was full.
+
+In both runs of the table the first loss was of `branch-224`, with no fault or move to account for it, as in [KN60](bug-one-customer-loses-packets-with-no-fault.md). It was not traced.
 
 With two more seeds at ee1b0841, alternately with af2ea8cd. No run lost a packet or reset a session, and the lab called the machine too busy in all.
 

@@ -26,4 +26,20 @@ Where the round trip is over 7 ms, as with `linger_us: 8000`, copies move 512 kB
 | --- | --- |
 | Its own turns, the window, and one copy from each of a border's hosts | Nothing, by themselves: `full-site` with seed 83001 still copied for 9.4 s. The hosts waited for a core 34 to 46% of the time, and the border's own work took the rest. |
 | Fetch a border's pages ahead, as they are a kilobyte each and lie all over the heap | `border_bench`, 359 MB: the source took 0.68 s, and then 0.55. The target takes 0.29, half of it for fresh pages. One run each. |
+| All of these, with [ticks](hosts-run-by-ticks.md), a cheaper border and [its own hosts](room-for-a-border.md) | See below. They were not told apart. |
 | A host that is about to be released begins no copy | Each handover had the former owner start one, as the new owner's journal did not reach back to it. Not measured. |
+
+One run each on 32 cores, of which the lab took 6.5 and the gates 4.5. The goal is 5 s with a border and 150 customers, and is missed.
+
+| `full-site` | before, seed 82001 | seed 83002 | with two more hosts drained, seed 83005 |
+| --- | --- | --- | --- |
+| seats moved | 296 | 2, as its customers had left the border's hosts | 337 |
+| the drain, s | 18.2 | 5.2 | 7.0 |
+| of which the copy; catching up and handovers, s | 10; 8 | 3.9; 1.2 | 5.4; 1.4 |
+| the worst route delay from the drain on, ms | | 214 | 480 |
+| packets lost, at a gate that was full | 651,900 | 1,251,573, before the drain | 46,975, 7 s after it |
+
+## What is left
+
+The target is now the slower end. It spent 39% of its time in the kernel's clearing of fresh pages, 11 µs for each, as a virtual machine touched that memory for the first time.
+A second thread could fault them in ahead, but it would have to know where the allocator goes next. Not tried.

@@ -115,7 +115,8 @@ bool CoreRouter::forward_to_sandbox(Time now, std::optional<uint32_t> border, co
   if (in_site >= context_.plan.customers_per_site()) return false;
   const CustomerPlan& plan = context_.plan.customers_in(site_)[in_site];
   if (Customer* customer = customers_[plan.index]) {
-    if (border) customer->peer(*border % kBorders).on_client_segment(now, ClientWatch::Sender::border, packet);
+    if (border)
+      customer->peer(*border % kBorders).on_client_segment(now, ClientWatch::Sender::border, packet);
     send_on(customer->link_of(number_), packet);
     return true;
   }

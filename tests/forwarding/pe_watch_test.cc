@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "edge.h"
 
 namespace perch::test {
@@ -44,6 +45,29 @@ TEST(UnheardPe, IsFoundAmongThousands) {
   for (uint32_t n = 0; n < 4000; ++n) pes[Ipv4Address{ip("100.65.0.0").v4().value + n}] = kSandbox;
   const Ipv4Address last = pes.rbegin()->first;
   EXPECT_EQ(silent_after(12s, pes, {last}), std::vector{last});
+}
+
+TEST(LargeVpn, CostsNoMoreProbesThanASiteHasKeepalives) {
+  const KnownBug bug("MV1", "probes a second");
+  constexpr uint32_t kMembers = 2500;
+  routing::RemotePes pes;
+  for (uint32_t n = 1; n < kMembers; ++n) pes[Ipv4Address{ip("100.65.0.0").v4().value + n}] = kSandbox;
+  const forwarding::Interfaces interfaces(std::make_shared<const config::Packed>(edge_config()));
+  forwarding::Neighbours neighbours(interfaces, 1);
+  forwarding::PeWatch watch;
+  Capture sent;
+  const Time start{1h};
+  for (const char* gateway : {"100.64.0.1", "100.64.0.2"}) {
+    neighbours.on_arp(
+        start, interfaces.core(), kSwitch,
+        {wire::ArpOperation::reply, mac(1), ip(gateway).v4(), kOurMac, interfaces.core_address()}, sent);
+  }
+  for (Time now = start; now < start + 10s; now += 100ms) {
+    if (watch.next_deadline(pes) > now) continue;
+    watch.poll(now, pes, interfaces, neighbours, sent);
+    for (const auto& [address, counts] : pes) watch.on_reply(now, address);
+  }
+  EXPECT_LE(sent.take().size() * kMembers / 10, 25'000) << "probes a second";
 }
 
 TEST(RestartedPe, IsRememberedWithItsFirstAndLastFault) {
