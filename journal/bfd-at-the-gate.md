@@ -59,7 +59,6 @@ An independent test with BIRD found both.
 ## What is left
 
 - A disabled next hop stays so until an owner is back. So with no host, a cut of over 3 s from a switch costs the routes by its routers that have BFD.
-- With no host, a neighbour that the config removes or shuts down goes on being sent Up.
 - A router that dies together with both hosts keeps its BGP last routes until the replacement gives it up, as before.
 - [KN77b](bug-standby-lacks-a-new-circuit.md) is a matter of config, and is untouched.
 

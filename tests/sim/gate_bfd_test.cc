@@ -140,6 +140,20 @@ TEST_F(GateBfd, StopsWithTheLastRoutes) {
   EXPECT_EQ(from_gates, 0);
 }
 
+TEST_F(GateBfd, StopsForNeighboursThatAreShutDownOrRemovedWhileNoHostIsLeft) {
+  start();
+  for (Machine* host : site.hosts()) host->power_off();
+  timeline.run_for(3s);
+  Json config = lab_config();
+  config["neighbours"][0]["shutdown"] = true;
+  config["neighbours"].erase(1);
+  apply(config);
+  timeline.run_for(2s);
+  first_up.clear();
+  timeline.run_for(1s);
+  EXPECT_EQ(first_up.size(), 2u);
+}
+
 TEST_F(GateBfd, TellsTheSandboxOfATimeoutAtOnce) {
   start();
   are_routers_silent = true;

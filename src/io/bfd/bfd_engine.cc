@@ -385,8 +385,12 @@ void BfdEngine::run(Time now, Customer& customer) {
   Round round{now, customer, may_send(network_.now(), customer), reaches_owner};
   if (round.may_send != list.is_covered) agenda_.wake(customer.id);
 
+  const bool has_no_host = !reaches_owner && customer.gate.all_hosts_are(Liveness::long_down);
   Time poll_at = kNever;
   for (BfdSession& session : list.all()) {
+    // Nobody else will tell a router that the config has dropped.
+    if (has_no_host && !session.has_ended() && !customer.attachment.is_enabled_peer(session.entry.peer))
+      end(now, customer, session, Ending::abandoned);
     if (!session.has_ended()) poll_at = std::min(poll_at, detect(round, session));
     if (!session.has_ended()) {
       poll_at = std::min(poll_at, transmit(round, session));

@@ -104,9 +104,14 @@ Attachment::Attachment(const config::Router& config)
     vnis_.push_back(circuit.vni);
     circuit.index = static_cast<uint16_t>(vnis_.size());
   }
-  for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
+  for (const config::Neighbour& peer : config.customer.neighbours) {
+    peers_.push_back(peer.address);
+    if (peer.shutdown) shut_down_peers_.push_back(peer.address);
+  }
   for (const config::StaticRoute& route : config.customer.static_routes) {
-    if (route.bfd) peers_.insert(peers_.end(), route.via.begin(), route.via.end());
+    if (!route.bfd) continue;
+    peers_.insert(peers_.end(), route.via.begin(), route.via.end());
+    for (const IpAddress& next_hop : route.via) std::erase(shut_down_peers_, next_hop);
   }
   if (is_border_) {
     for (const config::BorderPeer& peer : config.site.borders.value_or(config::Borders{}).peers)

@@ -72,6 +72,9 @@ class Attachment {
   [[nodiscard]] bool is_peer(const IpAddress& address) const {
     return std::ranges::binary_search(peers_, address);
   }
+  [[nodiscard]] bool is_enabled_peer(const IpAddress& address) const {
+    return is_peer(address) && std::ranges::count(shut_down_peers_, address) == 0;
+  }
 
   [[nodiscard]] bool is_border() const { return is_border_; }
   [[nodiscard]] Revision revision() const { return revision_; }
@@ -104,6 +107,7 @@ class Attachment {
   Revision revision_{};
   bool is_border_ = false;
   std::vector<Ipv4Address> core_neighbours_;
+  std::vector<IpAddress> shut_down_peers_;
   std::vector<IpAddress> peers_;                                   // sorted
   boost::container::flat_map<IpAddress, Vni> multihop_addresses_;  // each with the circuit that has it
 };
