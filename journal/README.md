@@ -1213,6 +1213,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
 | L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
 | L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
+| LX5 | [The drain of a gate at peak overloads the other gates for seconds](bug-drain-of-a-gate-overloads-the-others.md) | open |
 | MV1 | [A VPN's cost grows with the square of its members](bug-large-vpn-probes-every-pair.md) | open |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](bug-waking-hosts-are-failed-over.md) | fixed |

@@ -34,6 +34,18 @@ A sixth of `full-site` on four cores of a busy machine, one run each, before hos
 | 10 idle customers | 0.19; 2,400 | 0.12; 950 | 0.15; 1,970 | 0.08; 520 |
 | 12,000 sessions at rest | 0.94; 8,000 | 0.65; 3,000 | 0.46; 5,100 | 0.39; 4,500 |
 
+Whole sites on 32 cores that ran nothing else, one run each in turn. The later build is 4061b469, so it has [ticks](hosts-run-by-ticks.md) and all else too. At peak the tables were at most 100,000 routes.
+
+| | at rest: 0.2.1 | later | at peak: 0.2.1 | later |
+| --- | --- | --- | --- | --- |
+| hosts, cores | 7.67 | 2.72 | 12.70 | 6.81 |
+| hosts, wake-ups a second | 53,500 | 8,500 | 37,100 | 14,500 |
+| hosts, datagrams and writes a second | 31,000 and 20,200 | 25,500 and 18,800 | 50,400 and 43,200 | 40,500 and 26,700 |
+| I/O nodes, cores | 2.17 | 1.54 | 4.24 | 4.24 |
+
+Two goals are missed. A host was to send a third as much at rest, and sends 0.86. Heartbeats alone are 19,800 a second, and each tick writes to nearly every other host and is answered. Only fewer peers for each host would change that, which is for placement.
+I/O nodes were to take 0.6 as much at peak, and gained nothing. With that many packets they never slept for long, and they now take more and shorter rounds, with 9,700 wake-ups a second for 5,800.
+
 ## Cost
 
 An ACK or a keepalive reaches its host up to 20 ms later. A datagram that leaves out of turn no longer puts off the next heartbeat. Each node has one more socket.

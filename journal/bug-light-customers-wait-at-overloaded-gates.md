@@ -13,6 +13,8 @@ The wait then stayed under 15 ms until the patch began, and reached 176 ms in it
 **Played again** on 32 cores that ran nothing else, with borders and the same seed, once each. Both failed, by the delay alone: 78 ms at the 99th percentile with 0.2.1, and 111 ms with adb467ed.
 One run each cannot tell whether that is a regression. The light customers' loss was 0.000%.
 
+With 4061b469, whose gates apply one chunk of a table in a round while packets wait, seed 66103 had 172 ms, and no loss. So that did not help, and no other build was played on that machine.
+
 **Until it is fixed.** Give I/O nodes cores of their own, and limit heavy customers' rates.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine. The case with direct peering has not been played: its symptom is from the earlier run.

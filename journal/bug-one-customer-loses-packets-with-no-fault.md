@@ -12,6 +12,8 @@ Stalls in a row make a gate count as overloaded, though it needs a tenth of a co
 **Tried.** [KN58a](bug-stall-passes-for-a-growing-backlog.md) is fixed. One of two later runs still lost 615 packets of one customer in 0.3 s, half a second after its gate had begun to count as overloaded.
 A stall still counts as half the time for which a socket's queue must stand.
 
+But to count as overloaded [now costs less](bug-shedding-drops-more-than-the-excess.md): nothing is shed before it has waited 0.5 s or filled its queue. No run with stolen time has been made since.
+
 **Until it is fixed.** Give I/O nodes cores that no other machine shares.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k full-site-direct`. It needs the whole machine, and seldom shows the loss.

@@ -12,6 +12,8 @@ Bug KN119. Open. Effect: overload.
 The lab offered its whole load, no packet left by a withdrawn route, and none was lost from 25 s on. The later run also [lost packets during the partition](bug-packets-lost-after-a-reflector-is-cut-off.md).
 During 0.2.1's run and the one before, the virtual cores waited 16 s in all for real ones; during adb467ed's, 3 s.
 
+With 4061b469, whose gates apply one chunk of a table in a round while packets wait, seed 66104 had 172 ms. Its gates were overloaded several times, for up to 2.9 s. It also showed KN119b.
+
 **Until it is fixed.** Do not drain while a reflector restarts.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k reflector-reboot`. It needs the whole machine.

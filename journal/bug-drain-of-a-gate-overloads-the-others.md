@@ -1,0 +1,20 @@
+# The drain of a gate at peak overloads the other gates for seconds
+
+Bug LX5. Open. Effect: overload.
+
+**Found by** a review from outside, and then `gate-drained-at-peak`, with seed 66102 on 32 cores that ran nothing else.
+
+**How it showed.** Within 0.4 s of the drain's start four or all five of the other gates were overloaded, for 3 to 7 s. Release 0.2.1 lost 2.6 million packets, and 4061b469 lost 10.3 million, in one run each.
+In the later run one gate then called ten of its paths lossy, though the lab had dropped nothing. Its customers were moved too, which overloaded the rest again. That is not traced, and may be a regression.
+
+**Cause.** The leader asks whether a gate can carry the packets, and they fit. But the moves take time too: up to 32 at once for each target, each with a config, a table, announcements on 30 circuits and a new standby.
+A gate that is 70% busy falls behind. It then queues its busiest customer's frames, which costs more than to forward them, so it stays behind.
+
+**Tried.** Three moves at once to a gate that is over half busy, and slower loading of tables throughout an overload (`experiments/slow_gates/few-moves-under-load.patch`).
+With two gates and 950,000 packets a second, nearly all one customer's, the drain took twice as long and lost 583,000 and 435,000 packets, against 150,000 and none. The machine was busy, and the two builds differed in other commits too. It was not tried on a whole site.
+
+What is left to try is a queue whose blocks are used again, since each now takes fresh memory, and a move that waits for the target's own word that it has time.
+
+**Until it is fixed.** Drain I/O nodes outside the peak, or keep them under half busy.
+
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k gate-drained-at-peak`. It needs the whole machine.
