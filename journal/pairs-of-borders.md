@@ -34,6 +34,7 @@ RT constraint has no end marker for a target that is added later. So the sandbox
 
 **What a tester found.** A border that was short of memory dropped 10,504 of an arriving customer's 28,000 routes, and still answered that it had passed them on. An acknowledgement by TCP says as little of another pair, so those now answer for themselves.
 And a customer that was replaced in a move could withdraw no route for 60 s, as its former pair kept the stale ones; hence rule 19.
+A BIRD that was stopped for 8 s while its kernel acknowledged read the former pair's withdrawals first, so a peer must also have spoken since.
 
 **Cost.** Both pairs hold a moving customer's routes twice, so `perch spread` goes in steps of 2,048 routes for each MB of `memory_mb`. A route that is newer than the checks is not covered; see the end of `src/border/rules.md`.
 

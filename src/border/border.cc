@@ -169,10 +169,10 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
     const bool was_passed_on = peer.stale_outside_since() != kNever;
     peer.poll(context, sink);
     if (was_passed_on && peer.stale_outside_since() == kNever) tell_ages(now, peer);
-    if (peer.take_question(now)) {
-      sibling_.ask_about_client(now, address);
-      tell_other_pairs(now, bgp::Notice::lost_client, address);
-    }
+    const bool is_newly_lost = peer.is_client() && !was_passed_on && peer.stale_outside_since() != kNever;
+    const bool asks = peer.take_question(now);
+    if (asks) sibling_.ask_about_client(now, address);
+    if (asks || is_newly_lost) tell_other_pairs(now, bgp::Notice::lost_client, address);
     update_status(address);
     forget_if_gone(context, address);
   }

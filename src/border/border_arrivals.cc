@@ -92,7 +92,9 @@ bool Peer::ask_for_receipt(Time now, const Rib& rib, bool is_other_pair) {
     bytes_to_receipt_ = is_other_pair ? UINT64_MAX : channel->tcp().unacknowledged();
     if (is_other_pair) send_membership(now, notice(Notice::arriving, {}), true);
   }
-  return bytes_to_receipt_ == 0;
+  if (bytes_to_receipt_ != 0) return false;
+  // A kernel goes on acknowledging for a daemon that is stopped, so this waits for the peer's next message.
+  return is_other_pair || channel->hold_time() == 0s || channel->last_heard() >= now;
 }
 
 void Peer::note_receipt() {

@@ -165,7 +165,7 @@ TEST_F(Pairs, ARouteThatIsNewerThanTheAnswerIsNotWithdrawn) {
   cut_second_pair_from_east();
   set_routes(west, kRoutes + 1);
   ASSERT_TRUE(run_until([&] { return routes_at(east) == 2 * kRoutes + 1; }, 500ms));
-  EXPECT_EQ(watch(east, 3s), 2 * kRoutes + 1);
+  EXPECT_EQ(watch(east, 5s), 2 * kRoutes + 1);
 }
 
 TEST_F(Pairs, TheSecondCopiesDoNotCountTowardTheLimit) {
