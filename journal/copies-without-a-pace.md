@@ -43,3 +43,6 @@ One run each on 32 cores, of which the lab took 6.5 and the gates 4.5. The goal 
 
 The target is now the slower end. It spent 39% of its time in the kernel's clearing of fresh pages, 11 µs for each, as a virtual machine touched that memory for the first time.
 A second thread could fault them in ahead, but it would have to know where the allocator goes next. Not tried.
+
+A chunk stays in the window until the target has added it, so each end can run dry while the other serves a tick. `experiments/answer_ahead` answers chunks as they arrive, while the target is under 20 ms behind.
+On four crowded cores, copies of 60 MB took 3.0, 5.3, 6.6, 1.8, 2.3 and 2.6 s without it, and 3.0, 3.6, 3.8, 1.6, 2.3 and 2.7 with it, in alternate runs. That shows no gain, and it was not played at full size.

@@ -27,6 +27,8 @@ would not fall.
 
 A gate that is also overloaded, or four fifths full by its own measurement, is relieved at once. In `full-site` one was
 full from the moment when the load began. It lost 1.2 million packets from the third second on, until its 3 s were over.
+The one run since lost nothing at its start, but had another seed. It moves more customers: 225 before the drain of `gate-drained-at-peak`, against 27 in 0.2.1, one run each.
+Unlike [an earlier attempt](small-machines-with-tables-at-the-gate.md#relieving-slow-gates-which-was-taken-out-again), it takes no gate below the mean.
 
 ## What it did
 
