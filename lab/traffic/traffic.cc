@@ -250,6 +250,9 @@ std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) co
       Detour& detour = detours.emplace_back(Detour{so_far.unless_lapsed, withdrawn});
       if (withdrawn && !in_doubt) add_sessions_of(exit, detour);
       if (detour.unless_lapsed.empty()) add_sessions_of(packet.exit, detour);
+      // What a peer has heard may have been the withdrawal that came of the lost session, and not this one.
+      if (withdrawn && in_doubt && change->heard && change->unread_by != 0)
+        add_sessions_of(exit, detours.emplace_back(Detour{so_far.unless_lapsed, true}));
     }
     if (!withdrawn && !in_doubt) add_sessions_of(exit, so_far);
     return false;
