@@ -802,6 +802,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | T11 | [A sandbox that had never heard a PE of another site did not find out that it was dead](bug-pe-never-heard.md) | fixed |
 | T14 | [With no copy left, not even a reserve, packets are dropped while the replacement rebuilds](bug-no-reserve-drops-packets.md) | fixed |
 | T16 | [With owner and shadow lost together, nothing forwards until the leader has named a replacement](bug-gap-before-the-replacement.md) | fixed |
+| TP2 | [A recovery from a backup that is older than a pair of borders withdraws its customers' routes](bug-recovery-deletes-a-pair-under-its-customers.md) | open |
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
@@ -1081,6 +1082,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
 | SX14 | [A gate's planned move reordered packets as the kernel took over](bug-kernel-overtakes-user-space.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
+| TP7 | [A change of pair that waits for a border's memory cannot be taken back](bug-move-that-waits-for-memory-stays.md) | open |
 | U10 | [A switch that is probed through only one customer can hold up the drain of that customer's gate](bug-lone-customer-blocks-drain.md) | open |
 | U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
 | U14 | [A patch that is resumed in one site deletes the log of another](bug-resumed-patch-deletes-another-sites-log.md) | fixed |
