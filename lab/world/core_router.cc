@@ -64,7 +64,7 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
     if (!is_from_other_shard) learn(*border, from, frame.source);
     const auto other = border_at(packet->destination.v4());
     if (is_for_gateway && other) send_on(to_borders_[*other], *packet);
-    if (is_for_gateway && !other) forward_to_sandbox(now, *border, *packet);
+    if (is_for_gateway && !other) forward_to_sandbox(now, border, *packet);
     if (*border % kBorders != number_) return true;
     const uint32_t pair = *border / kBorders;
     if (frame.destination == reflectors_[pair].link().hop().from) reflectors_[pair].on_packet(now, *packet);

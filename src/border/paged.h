@@ -283,7 +283,10 @@ class Shortcuts {
  public:
   Shortcuts() = default;
   Shortcuts(const Shortcuts& other) { other.known_.reset(); }
-  Shortcuts& operator=(const Shortcuts& other) { return *this = Shortcuts(other); }
+  Shortcuts& operator=(const Shortcuts& other) {
+    if (this != &other) *this = Shortcuts(other);
+    return *this;
+  }
   Shortcuts(Shortcuts&&) noexcept = default;
   Shortcuts& operator=(Shortcuts&&) noexcept = default;
   ~Shortcuts() = default;
