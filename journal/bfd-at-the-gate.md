@@ -51,10 +51,12 @@ Hosts need no new word for it: they wait for a starved gate while the leases tha
 
 ## Wrong guesses
 
-An independent test with BIRD found both.
+Independent tests with BIRD found them all.
 
 - **A timeout was taken for a router's death.** With no host, a router's hold timer runs out, and BIRD may then drop BFD without a word and go on forwarding. The gate cut it off. It now asks by ARP first, as the sandbox does.
 - **An adopted session was taken to have outlived no reset.** BIRD without graceful restart drops it when the replacement connects, and its timeout then reset the new BGP session.
+- **BFD was taken for all that a starved gate must keep up.** A customer with BFD and a hold time of 3 s had been saved by the failover too. It still fails over.
+- **The kernel answered only the usual packet.** A router that changed its timers during the stall got no answer, and no failover came. The kernel now answers that packet too, and the router repeats its Poll.
 
 ## What is left
 

@@ -10,7 +10,7 @@ Bug G413b. Open. Effect: overload.
 The customers that do not fail over then wait for the thread, for up to 3 s, and lose what its socket does not hold.
 
 **Tried.** [The kernel now answers BFD](bfd-at-the-gate.md) while the thread is late, so the deputy goes on and nobody fails over. That mends it for a gate all of whose sessions the kernel can answer.
-It cannot answer a border's, one with a multiplier below 3, or one whose router sends less often than the gate or by another way. One of those brings the bug back, at its own timers.
+It cannot answer a border's, one with a multiplier below 3, or one whose router sends less often than the gate or by another way. One of those, or BFD beside a hold time under 6 s, brings the bug back, at its own timers.
 That would take a second series of renewals on each link, with generations of its own, which was not built.
 
 **Until it is fixed.** Give the I/O node's process a core that takes no interrupts of the card.

@@ -17,10 +17,16 @@ struct BfdSample {
 
   [[nodiscard]] PERCH_FIB_INLINE Key key() const { return ipv4_key(control[1] >> 32); }  // Your Discriminator
 
-  [[nodiscard]] PERCH_FIB_INLINE bool is_like(const BfdSample& other) const {
+  // All but its diagnostic, its Poll, Final and Demand bits, its multiplier and its timers.
+  [[nodiscard]] PERCH_FIB_INLINE bool is_of_session(const BfdSample& other) const {
+    constexpr u64 kFixedBits = 0xe0c5'00ff'ffff'ffff;
     return ((vni ^ other.vni) | (sender ^ other.sender) | (destination.high ^ other.destination.high) |
             (destination.low ^ other.destination.low) | (port_and_size ^ other.port_and_size) |
-            (control[0] ^ other.control[0]) | (control[1] ^ other.control[1]) |
+            ((control[0] ^ other.control[0]) & kFixedBits) | (control[1] ^ other.control[1]) >> 32) == 0;
+  }
+
+  [[nodiscard]] PERCH_FIB_INLINE bool says_the_same(const BfdSample& other) const {
+    return ((control[0] ^ other.control[0]) | (control[1] ^ other.control[1]) |
             (control[2] ^ other.control[2])) == 0;
   }
 };
@@ -68,13 +74,17 @@ PERCH_FIB_INLINE bool read_bfd(const Frame& frame, const Packet& p, BfdSample& s
   return true;
 }
 
-// The BfdRecord that expects the packet, or zero.
+// The BfdRecord that is to take the packet, or zero. A packet with news is for user space, unless the thread
+// is late and a reply is due. The peer then repeats its news.
 template <class Memory, class Frame>
 PERCH_FIB_INLINE Ref find_bfd(const Memory& memory, const Frame& frame, const Packet& p) {
   BfdSample sample;
   if (!read_bfd(frame, p, sample)) return 0;
   const Ref found = find(memory, memory.template at<VrfRecord>(p.vrf).bfd_sessions, sample.key());
-  return found != 0 && sample.is_like(memory.template at<BfdRecord>(found).sample) ? found : 0;
+  const BfdRecord& record = memory.template at<BfdRecord>(found);
+  if (found == 0 || !sample.is_of_session(record.sample)) return 0;
+  const bool is_reply_due = record.reply.way != 0 && p.now >= once(record.reply_from);
+  return is_reply_due || sample.says_the_same(record.sample) ? found : 0;
 }
 
 }  // namespace perch::fib

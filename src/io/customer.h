@@ -30,9 +30,10 @@ struct Customer : ForwardingState, HandoverState {
     Time until{};
   };
 
-  // For which this node's thread may stall.
+  // For which this node's thread may stall. The kernel answers no KEEPALIVE.
   [[nodiscard]] Duration own_bfd_silence() const {
-    return is_gate() && !(bfd.is_in_kernel && may_use_kernel) ? bfd_silence : Duration::max();
+    const bool can_wait = bfd.is_in_kernel && may_use_kernel && crashes.has_long_hold_times();
+    return is_gate() && !can_wait ? bfd_silence : Duration::max();
   }
 
   bool has_forwarding_host = false;  // by the site's config

@@ -594,7 +594,10 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
   bfd_.follow(now, customer);
-  shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customer.own_bfd_silence());
+  if (const Duration silence = customer.own_bfd_silence(); silence < shortest_bfd_silence_) {
+    shortest_bfd_silence_ = silence;
+    limit_deputy(now);
+  }
   const Time data_at = customer.awaits_announcements ? customer.opened_at + Merge::kAnnouncedWithin : kNever;
   const Time evpn_at = evpn_routes_.follow(now, customer);
   dispatcher_.review(customer);

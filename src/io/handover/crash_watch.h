@@ -34,6 +34,9 @@ class CrashWatch final : public ownership::Peers {
   void on_hang(Time now, Incarnation host);  // the same notice, from any host of the customer's
   Time poll(Time now);
 
+  // By the config and by what the peers have negotiated, BGP outlives a silence of 4 s.
+  [[nodiscard]] bool has_long_hold_times() const { return can_wait_ && !has_hasty_peer_; }
+
   [[nodiscard]] bool has_stuck_host() const { return stuck_ && stuck_->is_awaited; }
   [[nodiscard]] bool hangs_a_host() const { return hangs_a_host_; }
 
@@ -76,7 +79,7 @@ class CrashWatch final : public ownership::Peers {
     Time lapses_at;
   };
 
-  [[nodiscard]] bool can_wait() const { return can_wait_ && !has_hasty_peer_ && !has_hasty_bfd_; }
+  [[nodiscard]] bool can_wait() const { return has_long_hold_times() && !has_hasty_bfd_; }
 
   ownership::Peers& real_;
   std::map<Incarnation, Time> crashed_;  // and until when that is news
