@@ -558,6 +558,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | fixed |
 | BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | fixed |
 | BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | fixed |
+| BH1 | [A router that dies together with both of its customer's hosts keeps its routes, though its BFD is down](bug-router-dies-with-both-hosts.md) | open |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | CN2 | [A policy that scrubbed communities let a dead router's route beat its backup](bug-policy-strips-llgr-stale.md) | fixed |
 | CN3 | [A router missed the Cease if the same apply changed its password](bug-cease-signed-with-the-new-password.md) | fixed |
@@ -1240,6 +1241,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 
 | ids | bug | state |
 | --- | --- | --- |
+| BH2 | [The audit calls the status false when a customer floods past its own limit for over 6 s](bug-audit-convicts-a-flooders-health.md) | open |
 | C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
 | C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
