@@ -1191,6 +1191,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
+| KN11 | [On starved hosts, a packet can leave by a route that was withdrawn half a minute before](bug-starved-hosts-forward-by-a-withdrawn-route.md) | open |
 | KN38 | [In the kernel, one customer's flood fills a receive queue, which drops everybody's packets](bug-full-receive-queue-drops-blindly.md) | fixed |
 | KN38b | [In the kernel, other customers lose packets as a flood begins, or if it is too large even to drop](bug-receive-queue-overflows-before-it-is-shared.md) | open |
 | KN58a | [A gate whose time is stolen in bursts drops its busiest customer's packets](bug-stall-passes-for-a-growing-backlog.md) | fixed |

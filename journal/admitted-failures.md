@@ -27,7 +27,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN8 | Packets leave by withdrawn routes in `reflector-reboot` | Put down to [LD7](bug-route-goes-back-in-time.md); the scenario is [KN119](bug-reflector-reboot-delays-packets.md) |
 | KN9 | A route goes back to its old state | [LD7](bug-route-goes-back-in-time.md); the scenario is [KN123](bug-machines-fail-sends-unexplained-updates.md) |
 | KN10 | Live routes are withdrawn in `crash-80-no-copy` | [KN10](bug-crash-80-withdraws-live-routes.md) |
-| KN11 | On starved hosts, packets take routes withdrawn 17 to 46 s before | Not tried |
+| KN11 | On starved hosts, packets take routes withdrawn 17 to 46 s before | Seen again, and [open](bug-starved-hosts-forward-by-a-withdrawn-route.md) |
 | KN12 | A crash restarts the sessions of a `protected` customer | Not tried. Probably the lab's old reading. |
 | KN13 | A restarted border's routes go at once | [KN13](bug-lost-borders-own-routes-go-at-once.md), [RV14](bug-restarted-borders-routes-go-at-once.md) |
 | KN14 | Late frames from a replaced gate | [LD9](bug-lab-convicts-the-allowed-late-batch.md), [LD9b](bug-late-batch-costs-packets.md) |

@@ -5,7 +5,10 @@ Bug LX5. Open. Effect: overload.
 **Found by** a review from outside, and then `gate-drained-at-peak`, with seed 66102 on 32 cores that ran nothing else.
 
 **How it showed.** Within 0.4 s of the drain's start four or all five of the other gates were overloaded, for 3 to 7 s. Release 0.2.1 lost 2.6 million packets, and 4061b469 lost 10.3 million, in one run each.
-In the later run one gate then called ten of its paths lossy, though the lab had dropped nothing. Its customers were moved too, which overloaded the rest again. That is not traced, and may be a regression.
+In the later run one gate then called ten of its paths lossy, though the lab had dropped nothing. Its customers were moved too, which overloaded the rest again. That is not traced.
+
+**It is probably worse than in 0.2.1.** With seed 84006, on a machine of which a tenth to a quarter was stolen, 2cf28521 lost 16.5 million packets and reordered 100,744, where 0.2.1 lost 4.6 million and reordered 24,427.
+A packet does not cost more: at 1.2 million a second and with no drain, the gates took 73 and 75 s of CPU time against 80 and 80, and their profiles were alike. So the suspects are what changed in an overload: [shedding](bug-shedding-drops-more-than-the-excess.md), the leader's quicker relief, and probes that wait.
 
 **Cause.** The leader asks whether a gate can carry the packets, and they fit. But the moves take time too: up to 32 at once for each target, each with a config, a table, announcements on 30 circuits and a new standby.
 A gate that is 70% busy falls behind. It then queues its busiest customer's frames, which costs more than to forward them, so it stays behind.

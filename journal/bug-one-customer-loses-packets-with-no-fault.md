@@ -12,7 +12,7 @@ Stalls in a row make a gate count as overloaded, though it needs a tenth of a co
 **Tried.** [KN58a](bug-stall-passes-for-a-growing-backlog.md) is fixed. One of two later runs still lost 615 packets of one customer in 0.3 s, half a second after its gate had begun to count as overloaded.
 A stall still counts as half the time for which a socket's queue must stand.
 
-But to count as overloaded [now costs less](bug-shedding-drops-more-than-the-excess.md): nothing is shed before it has waited 0.5 s or filled its queue. No run with stolen time has been made since.
+But to count as overloaded [now costs less](bug-shedding-drops-more-than-the-excess.md): nothing is shed before it has waited 0.5 s or filled its queue. Since then `crash-80` with seed 84007, at 2cf28521, has lost one packet of 25 million, 7 s after the crash and of a customer that it had not hit. No gate was overloaded, some CPU time was stolen, and it was not traced.
 
 **Until it is fixed.** Give I/O nodes cores that no other machine shares.
 

@@ -35,6 +35,7 @@ RUNS = [
     run("overloaded-gates", "borders", 98211, known_bug("KN125", "expect: groups.light.delay_p99_us")),
     run("overloaded-gates", "direct", 99318, known_bug("KN125", "expect: groups.light.delay_p99_us")),
     run("gate-drained-at-peak", "borders", 66102, known_bug("LX5", LOSS)),
+    run("slow-hosts-under-churn", "borders", 66001, known_bug("KN11", "one_owner: ")),
     run("gate-silent", "borders", 57229, known_bug("KN126", "expect: worst_gap_ms")),
     run("slow-leader", "borders", 82630, known_bug("KN127", f"{LOSS}|expect: (patch_all_s|packets_lost|moves) ")),
     run("large-site", "borders", 5002, known_bug("KN128", NO_START), needs_root),
