@@ -18,23 +18,37 @@ FabricPort::FabricPort(std::unique_ptr<UdpSocket> hurried, std::unique_ptr<UdpSo
   unhurried_.socket->time_arrivals();
 }
 
-void FabricPort::Side::refill() {
-  if (!is_empty()) return;
+// Both sides' stamps go by one offset, which changes only if the clock was set. Else the error of each
+// measurement would put datagrams out of order.
+Time FabricPort::compare_clocks() {
+  constexpr Duration kLeastJump = 100us;
+  const Duration before = monotonic_now().time_since_epoch();
+  const Duration wall = read_clock(CLOCK_REALTIME);
+  const Time now = monotonic_now();
+  const Duration least = wall - now.time_since_epoch();
+  const bool has_jumped = least > wall_clock_ahead_ + kLeastJump;
+  if (has_jumped || wall - before < wall_clock_ahead_ - kLeastJump) wall_clock_ahead_ = least;
+  has_wall_clock_jumped_ |= has_jumped;
+  return now;
+}
+
+void FabricPort::refill(Side& side) {
+  if (!side.is_empty()) return;
   const Time asked_at = monotonic_now();
-  batch = socket->receive();
-  taken = 0;
-  read_at = monotonic_now();
-  whole_until = socket->drained() ? asked_at : Time{};
-  if (!batch.empty()) whole_until = std::max(whole_until, read_at - socket->waited(batch.size() - 1));
+  side.batch = side.socket->receive();
+  side.taken = 0;
+  side.whole_until = side.socket->drained() ? asked_at : Time{};
+  const Time now = compare_clocks();
+  if (side.batch.empty()) return;
+  side.read_at = std::min(now, Time(side.socket->received_at() - wall_clock_ahead_));
+  side.whole_until = std::max(side.whole_until, side.read_at - side.socket->waited(side.batch.size() - 1));
 }
 
 std::span<const Datagram> FabricPort::receive() {
   has_wall_clock_jumped_ &= !drained();
-  unhurried_.refill();
-  hurried_.refill();
+  refill(unhurried_);
+  refill(hurried_);
   read_at_ = monotonic_now();
-  const Duration ahead = read_clock(CLOCK_REALTIME) - read_at_.time_since_epoch();
-  has_wall_clock_jumped_ |= ahead > std::exchange(wall_clock_ahead_, ahead) + 100us;
 
   received_.clear();
   arrivals_.clear();

@@ -42,7 +42,6 @@ class FabricPort final : public Port {
 
  private:
   struct Side {
-    void refill();
     [[nodiscard]] bool is_empty() const { return taken == batch.size(); }
     [[nodiscard]] bool is_drained() const { return is_empty() && socket->drained(); }
     [[nodiscard]] Time next_arrival() const { return is_empty() ? kNever : read_at - socket->waited(taken); }
@@ -53,6 +52,10 @@ class FabricPort final : public Port {
     Time read_at{};
     Time whole_until{};  // no earlier datagram is left in the socket
   };
+
+  // Returns the time.
+  Time compare_clocks();
+  void refill(Side& side);
 
   Side hurried_;
   Side unhurried_;

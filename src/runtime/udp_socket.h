@@ -70,6 +70,10 @@ class UdpSocket final : public Port {
   // From now on, waited() says for how long each datagram of the last receive() lay in the socket.
   void time_arrivals();
   [[nodiscard]] Duration waited(size_t datagram) const override;
+  // Until when, by the wall clock.
+  [[nodiscard]] Duration received_at() const {
+    return std::chrono::seconds(received_at_.tv_sec) + Duration(received_at_.tv_nsec);
+  }
 
   [[nodiscard]] Endpoint local() const;
   [[nodiscard]] size_t receive_buffer_bytes() const;  // what the kernel granted
