@@ -40,3 +40,50 @@ The 33 hosts are processes, and share the cores that the six I/O nodes and the l
 - **The start has no tail: everybody waits for the borders.** All hosts finish within 6 s of each other, as the borders send them their tables together. The borders' hosts are busy, so a border needs less to do for each route, or fewer routes.
 - **The drain is all tail, and the last ones have more work.** 294 of 296 seats have moved after 2.1 s. The other two are border A's owner and shadow: 9 and 10 s of copying, and 8 s of catching up.
 - **Hosts are busy with the wrong thing.** They forward nothing, yet take 28 times the limit. So they also wait for a core for a third of the time, which the border's copy pays for.
+
+## After ticks, a cheaper border and placement by CPU
+
+357559a4 and 0.2.1 were run alternately with the fresh seeds 85101 to 85103, on 32 cores of which under 0.5% was stolen. Shares are from the second seed.
+
+| `full-site` with one pair of borders | limit | 0.2.1 | 357559a4 |
+| --- | --- | --- | --- |
+| verdict | | failed all three | passed all three |
+| **the start**, s | 10 | 112, 121, 108 | 73, 71, 68 |
+| half of the hosts; 90%; the last, s | | 110; 114; 117 | 65; 68; 68 |
+| borders' hosts up to the 90%: computing; kernel; disk; waiting for a core; asleep, % | | 75; 7; 0; 6; 12 | 83; 9; 0; 5; 4 |
+| other hosts | | 29; 8; 0; 13; 49 | 31; 9; 0; 16; 44 |
+| I/O nodes | | 19; 32; 0; 0; 49 | 28; 27; 0; 0; 45 |
+| **the drain**, s | 0.5 | 48, unfinished after 61, 37 | 3.9, 3.8, 3.6 |
+| seats that it moved | | 273, 298, 296 | **2, 2, 3** |
+| half of the targets; 90%; the last, s | | 0.77; 0.98; never | 3.7; 3.7; 3.7 |
+| borders' hosts up to the 90%, as above | | 52; 9; 0; 32; 8 | 55; 18; 0; 6; 22 |
+| other hosts | | 34; 8; 0; 44; 14 | 17; 5; 0; 7; 71 |
+| I/O nodes | | 47; 35; 0; 0; 18 | 43; 33; 0; 0; 24 |
+| packets lost | | 0, 28,019, 0 | 0 |
+| a packet's delay, typical; at 99%, ms | | 0.50 to 0.58; 1.7 to 3.1 | 0.48 to 0.51; 1.9 to 2.8 |
+| the worst stall, ms | | 16, 81, 11 | 30, 16, 18 |
+| a route's delay at 99%, ms | | 229, 590, 205 | 78 in each, which is one bucket of the lab's histogram |
+| at worst, ms | | 2,206, 4,200, 2,673 | 138, 143, 103 |
+| cores at peak: hosts | 0.5 | 14.5, 14.7, 14.8 | 9.6, 9.8, 9.0 |
+| I/O nodes | | 5.0, 5.0, 4.6 | 4.8, 4.8, 4.5 |
+
+A run lasts until its drain has ended, so 0.2.1's cores are its CPU time over 15 s and the drain.
+
+**The two drains are not the same work.** Customers now leave a border's hosts during the start, so the scenario's two hosts hold little else. With `host-5` and `host-6` drained too, one run on another machine moved 337 seats in 7.0 s, and lost 46,975 packets at a full gate 7 s later.
+
+| in the same runs | 0.2.1 | 357559a4 | ratio | goal |
+| --- | --- | --- | --- | --- |
+| direct peering: hosts' CPU, s | 576, 593, 579 | 292, 299, 280 | 0.50 | 0.25 |
+| I/O nodes' CPU, s | 219, 216, 215 | 197, 193, 183 | 0.88 | 0.6 |
+| converged after, s | 35, 27, 31 | 25, 25, 23 | | |
+| the drain, s | 1.8, 2.0, 1.9 | 0.9, 1.0, 1.0 | | |
+| a route's delay at 99%, ms | 13, 14, 12 | 78 | | 80 |
+| `resting-site`: hosts' CPU, s | 215, 234, 221 | 82, 89, 85 | 0.38 | 0.2 |
+| the start with borders, over 0.2.1's with direct peering | 3.2, 4.4, 3.5 | 2.1, 2.6, 2.2 | | 2 |
+
+**What stands in the way now.**
+
+- **The start** is still the borders' threads, which are 92% busy. A route takes them 2.5 µs in the site, and 1.2 to 1.3 [in their benchmark](what-a-border-waits-for.md).
+- **The drain** is seven times its limit, and is all the border's two copies. Fresh pages take 39% of the target's time, and replay still costs 82 to 91% of the owner's work.
+- **The gates have no slack.** One thread forwards in user space here, and all six are three quarters busy. On a machine of which a fifth was stolen, `full-site` lost 1.4 million packets at 2cf28521, most before the gates were balanced, and stalled a customer for 0.9 s.
+  With direct peering it lost 0.65 million there, and 0.2.1 5.5 million. `full-site-plain` lost half on such a machine. So a gate needs more threads or cheaper packets next, and [a better way through an overload](bug-drain-of-a-gate-overloads-the-others.md).
