@@ -55,4 +55,4 @@ With two more seeds at ee1b0841, alternately with af2ea8cd. No run lost a packet
 Seed 82001 at ee1b0841 lost 651,900 packets, all of the heaviest customer, and most before the drain. Its gate, which forwards in user space here, logged `overloaded` twice, for 2.3 and 1.2 s.
 It was 69% busy on average, yet dropped every packet of that customer for up to 394 ms at a time. [The table of that run](where-the-time-goes.md) has the rest.
 
-At 357559a4 [three fresh seeds passed](where-the-time-goes.md#after-ticks-a-cheaper-border-and-placement-by-cpu) with borders, and three with direct peering, on a quiet machine. It stays open, as runs on machines with stolen CPU time still lose packets at full gates.
+At 357559a4 [three fresh seeds passed](where-the-time-goes.md#after-ticks-a-cheaper-border-and-placement-by-cpu) with borders, and three with direct peering, on a quiet machine. It stays open. Those drains moved only a border, both runs that drained customers too lost packets, and so do runs on machines with stolen CPU time.

@@ -70,6 +70,7 @@ The 33 hosts are processes, and share the cores that the six I/O nodes and the l
 A run lasts until its drain has ended, so 0.2.1's cores are its CPU time over 15 s and the drain.
 
 **The two drains are not the same work.** Customers now leave a border's hosts during the start, so the scenario's two hosts hold little else. With `host-5` and `host-6` drained too, one run on another machine moved 337 seats in 7.0 s, and lost 46,975 packets at a full gate 7 s later.
+A second, at daefe813 with seed 86001 and 4% of the CPU time stolen, moved 367 in 5.9 s: half after 0.5 s, and 99% after 1.8. **It failed too:** 730,397 packets were lost, some 1.2 s into the drain, and 69,868 reordered. Its logs were not kept.
 
 | in the same runs | 0.2.1 | 357559a4 | ratio | goal |
 | --- | --- | --- | --- | --- |
