@@ -120,3 +120,5 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN81 | Loss as a flood begins | [Z22b](bug-light-loss-as-flood-begins.md) |
 | KN82 | A faltering switch moves gates | [L14](bug-faltering-switch-moves-busy-gates.md) |
 | KN83 | Waiting packets are lost | [G301](bug-new-gate-lacks-waiting-packets.md) |
+
+`Etcd.APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver` failed once under the sanitizers, on a busy machine, with one beat in its second where it wants two. A beat waits up to 500 ms for etcd, so one slow commit may explain it. That was not confirmed, and the test is unchanged.
