@@ -228,6 +228,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [scenarios-behind-borders](scenarios-behind-borders.md) | With `--backbone borders`, 14 scenarios have passed in real time and 12 more only in the simulator. Five have no pass, and the largest were not played. |
 | [seeds-and-planted-faults-for-0.2](seeds-and-planted-faults-for-0.2.md) | Fresh seeds found one crash, and 8,000 passed after the last fix, where 100,000 were planned. Of 35 planted faults, 33 were caught, and two were missed in searches that were cut short. |
 | [small-machines-with-tables-at-the-gate](small-machines-with-tables-at-the-gate.md) | `site-small-machines` on 85 one-core machines, once gates forward by table and probes have a budget. |
+| [small-machines-with-ticks](small-machines-with-ticks.md) | `site-small-machines` on 85 one-core machines, once hosts run by ticks and nodes wake once in a beat. |
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
 | [the-fleet](the-fleet.md) | Twelve sites with 30,000 customers were patched at peak on 1,000 machines, in 160 s. The run failed: it lost 0.08% of its packets, reset 4 of 900,000 sessions, and crashed a host. On one machine the fleet no longer starts. |
 | [trials-of-release-0-2](trials-of-release-0-2.md) | What an operator does with 0.2.0, tried with real routers: installing, upgrading, patching, billing and clearing a session. Two runs failed on a starved machine, and a patch under real systemd did not finish. |
