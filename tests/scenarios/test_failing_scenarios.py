@@ -29,6 +29,8 @@ RUNS = [
     run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)"),
         known_bug("KN60", LOSS)),
     run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
+    run("full-site-four-hosts", "borders", 86001,
+        known_bug("KN121", f"{LOSS}|expect: (packets_lost|pps_delivered|worst_loss)")),
     run("machines-fail-on-one-machine", "borders", 99703),
     run("busy-gates-patched", "borders", 83413,
         known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms|excess_stall_ms)")),
