@@ -1335,11 +1335,15 @@ components:
       type: object
       properties:
         address: {"type":"string","description":"an IPv4 address"}
-        role: {"type":"string","enum":["reflector","site","internet"]}
+        role: {"type":"string","enum":["reflector","site","internet","asbr"]}
+        asn: {"type":"integer","format":"int64","minimum":0}
+        targets: {"type":"array","items":{"type":"string","description":"route targets such as 64500:7, 64500:100-199 or 64500:*"}}
         border: {"type":"string","enum":["a","b"]}
         vpns: {"type":"string","enum":["external","all"]}
         md5_password: {"type":"string"}
         bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
+        max_prefix: {"$ref":"#/components/schemas/MaxPrefixConfig"}
+        graceful_shutdown: {"type":"boolean"}
         shutdown: {"type":"boolean"}
       required: [address]
     BordersConfig:

@@ -13,7 +13,8 @@ enum class Format : uint8_t {};
 
 // What is stored and came with this format is marked with it; see `since` in base/archive.h.
 inline constexpr Format kTenantFormat{5};
-inline constexpr Format kPairsFormat{6};  // differs only in that a site may have several pairs of borders
+inline constexpr Format kPairsFormat{6};  // a site enters it only by using what format 5 cannot hold
+inline constexpr Format kAsbrFormat = kPairsFormat;
 
 struct Formats {
   Format oldest{};

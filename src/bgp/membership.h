@@ -33,6 +33,7 @@ enum class Notice : uint16_t {
   arriving,    // from a client that is leaving another pair; see border/border_arrivals.cc
   passed_on,   // the answer
   restarting,  // between a site's borders; it stands until it is withdrawn
+  lost_asbr,   // to a client; likewise
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

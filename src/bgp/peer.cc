@@ -286,6 +286,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   refused_next_hop_ = may_lack_loops_ = has_asked_to_pass_on_ = false;
   relayed_until_ = passed_on_at_ = kNever;
   relayed_pes_ = {};
+  lost_asbrs_ = {};
   if (aged_pes_) {
     aged_pes_->forget_named();
     context.table.set_import_rules(id_, import_rules(context));

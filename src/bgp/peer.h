@@ -70,6 +70,9 @@ class Peer {
   [[nodiscard]] routing::ImportRules import_rules(const PeerContext& context) const;
   [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
   [[nodiscard]] bool has_doubted_pes() const { return aged_pes_ && !aged_pes_->doubted().empty(); }
+  [[nodiscard]] bool has_lost_asbr(Ipv4Address asbr) const {
+    return std::ranges::count(lost_asbrs_, asbr) != 0 && session_.established() != nullptr;
+  }
   // Returns whether its import rules may have changed.
   bool set_dark_pes(const std::vector<Ipv4Address>& dark) { return aged_pes_ && aged_pes_->set_dark(dark); }
   // It lingers until its connections have closed.
@@ -163,7 +166,7 @@ class Peer {
             refreshes_, exporting_, owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_,
             overstepped_, has_sent_table_, told_);
     archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
-    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, passed_on_at_);
+    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, passed_on_at_, lost_asbrs_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -224,6 +227,7 @@ class Peer {
   RefusedRoutes refused_;  // in this session
   PublicRoutes public_routes_;
   std::vector<Ipv4Address> relayed_pes_;  // in order; a border's routes by these are stale
+  std::vector<Ipv4Address> lost_asbrs_;   // as a border has said in its latest session
   Time relayed_until_ =
       kNever;  // a border has heard no withdrawal of some routes since; see kRelaysStaleRoutes
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset

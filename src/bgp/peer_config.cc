@@ -1,6 +1,7 @@
 #include "bgp/peer_config.h"
 
 #include "bgp/sandbox_mark.h"
+#include "config/asbrs.h"
 #include "config/edge_checks.h"
 #include "config/internet.h"
 
@@ -37,6 +38,14 @@ void add_edge_checks(routing::ImportRules& rules, const config::Router& router,
 }
 
 }  // namespace
+
+std::vector<routing::AsbrImports> asbr_imports(const config::Router& router) {
+  std::vector<routing::AsbrImports> imports;
+  for (const Ipv4Address asbr : config::asbrs_of(router.site))
+    imports.push_back(
+        {asbr, config::targets_imported_from(*config::asbr_at(router.site, asbr), router.customer)});
+  return imports;
+}
 
 uint32_t PeerKey::digest() const {
   uint64_t digest = mix(raw(circuit));
@@ -143,7 +152,8 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
             .targets = imported_targets(router()),
             .tenancy = routing::Shared(routing::Tenancy::of(router().customer)),
             .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt,
-            .public_routes = {router().customer.internet != config::Internet::gateway}};
+            .public_routes = {router().customer.internet != config::Internet::gateway},
+            .asbrs = asbr_imports(router())};
   }
   const config::Neighbour neighbour = this->neighbour();
   routing::ImportRules rules{.policy = table.policy(neighbour.import_policy),

@@ -72,4 +72,6 @@ class PeerConfig {
   uint32_t prefix_limit_ = kNoLimit;
 };
 
+std::vector<routing::AsbrImports> asbr_imports(const config::Router& router);
+
 }  // namespace perch::bgp

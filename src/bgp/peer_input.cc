@@ -157,9 +157,15 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
     relayed_pes_ = {};
     if (aged_pes_) aged_pes_->forget_named();
   }
+  for (const Membership& membership : changes.withdrawn) {
+    if (membership.target == notice(Notice::lost_asbr, subject_of(membership)))
+      std::erase(lost_asbrs_, subject_of(membership));
+  }
   for (const Membership& membership : changes.announced) {
     const Ipv4Address pe = subject_of(membership);
-    if (membership.target == kRelaysStaleRoutes) {
+    if (membership.target == notice(Notice::lost_asbr, pe)) {
+      if (!has_lost_asbr(pe)) lost_asbrs_.push_back(pe);
+    } else if (membership.target == kRelaysStaleRoutes) {
       context.table.note_lost_peer_of(id_);
       relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
       relayed_pes_.clear();

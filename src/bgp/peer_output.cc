@@ -12,6 +12,13 @@
 namespace perch::bgp {
 namespace {
 
+// Without the ASBRs from which the customer imports nothing.
+std::vector<routing::AsbrImports> imports_from_asbrs(const config::Router& router) {
+  std::vector<routing::AsbrImports> imports = asbr_imports(router);
+  std::erase_if(imports, [](const routing::AsbrImports& each) { return each.targets.empty(); });
+  return imports;
+}
+
 // Of asking the table at all, in prefixes.
 constexpr size_t kPullCost = 8;
 constexpr size_t kBytesForAPrefix = 128;  // to send this much costs as much as one prefix
@@ -261,7 +268,8 @@ void Peer::update_vpn_imports(PeerContext& context, const config::Router& before
   update_memberships(context.now, old_targets);
   const bool judges_otherwise =
       routing::Tenancy::of(after.customer) != routing::Tenancy::of(before.customer) ||
-      config::internet_import_target(after) != config::internet_import_target(before);
+      config::internet_import_target(after) != config::internet_import_target(before) ||
+      imports_from_asbrs(after) != imports_from_asbrs(before);
   const bool may_gain = judges_otherwise || !contains_all(old_targets, targets);
   const bool may_lose = judges_otherwise || !contains_all(targets, old_targets);
   if (may_gain || (may_lose && refused_route() != nullptr)) {

@@ -12,12 +12,6 @@ namespace {
 
 using nlohmann::json;
 
-json describe_max_prefix(const config::MaxPrefix& max_prefix, uint64_t routes) {
-  const bool warning = routes * 100 >= uint64_t{max_prefix.limit} * max_prefix.warn_percent;
-  return {{"limit", max_prefix.limit},
-          {"state", routes > max_prefix.limit ? "exceeded" : (warning ? "warning" : "ok")}};
-}
-
 // What the sandbox is running, which may be behind what is stored. Options that are off are left out.
 json describe_options(const config::Router& router, const config::Neighbour& neighbour) {
   json options = json::object();

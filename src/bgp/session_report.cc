@@ -82,4 +82,10 @@ PeerStatistics statistics_of(Time now, const Session& session, const PeerCounter
           .updates_received = counters.updates_received};
 }
 
+nlohmann::json describe_max_prefix(const config::MaxPrefix& max_prefix, uint64_t routes) {
+  const bool warning = routes * 100 >= uint64_t{max_prefix.limit} * max_prefix.warn_percent;
+  return {{"limit", max_prefix.limit},
+          {"state", routes > max_prefix.limit ? "exceeded" : (warning ? "warning" : "ok")}};
+}
+
 }  // namespace perch::bgp

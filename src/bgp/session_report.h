@@ -7,6 +7,7 @@
 #include "bgp/attribute.h"
 #include "bgp/session.h"
 #include "bgp/session_states.h"
+#include "config/customer.h"
 
 namespace perch::bgp {
 
@@ -22,5 +23,7 @@ struct PeerCounters {
 nlohmann::json describe_session(Time now, const Session& session, const PeerCounters& counters);
 // Without the figures of its routes.
 PeerStatistics statistics_of(Time now, const Session& session, const PeerCounters& counters);
+
+nlohmann::json describe_max_prefix(const config::MaxPrefix& max_prefix, uint64_t routes);
 
 }  // namespace perch::bgp

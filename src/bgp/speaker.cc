@@ -1,6 +1,7 @@
 #include "bgp/speaker.h"
 
 #include "base/prefetch.h"
+#include "config/asbrs.h"
 #include "config/remote_pes.h"
 
 namespace perch::bgp {
@@ -212,6 +213,19 @@ std::vector<Ipv4Address> Speaker::doubted_pes() const {
     std::ranges::set_union(others, own, std::back_inserter(all));
   }
   return all;
+}
+
+// A border that is itself cut off has lost them all, and so counts for nothing.
+std::vector<Ipv4Address> Speaker::lost_asbrs() const {
+  std::vector<Ipv4Address> asbrs = config::asbrs_of(config_->outline().site);
+  if (asbrs.empty()) return asbrs;
+  const auto losses = [this](Ipv4Address asbr) {
+    return std::ranges::count_if(peers_, [&](const Peer& peer) { return peer.has_lost_asbr(asbr); });
+  };
+  const auto fewest = losses(*std::ranges::min_element(asbrs, {}, losses));
+  std::erase_if(asbrs, [&](Ipv4Address asbr) { return losses(asbr) == fewest; });
+  std::ranges::sort(asbrs);
+  return asbrs;
 }
 
 void Speaker::set_dark_pes(Time now, const std::vector<Ipv4Address>& dark) {

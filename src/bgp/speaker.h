@@ -69,6 +69,8 @@ class Speaker {
   [[nodiscard]] bool has_doubted_pes() const { return has_doubted_pes_; }
   [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
   void set_dark_pes(Time now, const std::vector<Ipv4Address>& dark);
+  // In order: those that more borders have lost than some other ASBR. Routes by them take their backups.
+  [[nodiscard]] std::vector<Ipv4Address> lost_asbrs() const;
   [[nodiscard]] Time fault() const { return recovery_.fault(); }  // from which it is recovering
 
   // Runs the timers that are due and sends what other calls left to send.

@@ -48,7 +48,8 @@ PeerContext Border::context_at(Time now) {
           named_senders_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
           relays_stale_routes_,
-          !sibling_.is_settled(now) && (awaited_clients_ != 0 || relays_stale_routes_)};
+          !sibling_.is_settled(now) && (awaited_clients_ != 0 || relays_stale_routes_),
+          lost_asbrs_};
 }
 
 // Null for a client, and for a peer that has been removed.
@@ -134,6 +135,8 @@ void Border::apply_config(PeerContext& context) {
     if (config_of(config.address) != nullptr && !peers_.contains(config.address))
       update_status(add_peer(context, config.address).address());
   }
+  review_asbrs();
+  context.lost_asbrs = lost_asbrs_;
 }
 
 void Border::on_bfd(Time now, const bgp::PeerKey& key, bool up, bool by_packet) {
@@ -379,6 +382,7 @@ void Border::conclude(Time now) {
     has_outside_changed_ = false;
     flush_outvoted_reflectors();
     review_stale_routes();
+    review_asbrs();
   }
   release_held_peers();
   if (restart_.active()) advance_restart(now);

@@ -70,7 +70,8 @@ class Border {
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
-    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || next_to_tell_ || !scrap_.empty();
+    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || next_to_tell_ ||
+           next_to_tell_of_asbrs_ || !scrap_.empty();
   }
 
   // These cover the sessions to the outside. A client's is its own customer's to report.
@@ -161,6 +162,7 @@ class Border {
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
+    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_);
   }
 
   bool finish_loading(bool is_sound);
@@ -194,6 +196,10 @@ class Border {
   bool has_whole_table_of(Ipv4Address address);
   void on_notice(Time now, Peer& sender, Target said);
   void advance_arrivals(Time now);
+
+  // border_asbrs.cc
+  void review_asbrs();
+  void tell_clients_of_asbrs(Time now);
 
   // border_losses.cc
   void flush_outvoted_reflectors();
@@ -256,6 +262,8 @@ class Border {
   Time reflectors_refreshed_at_{};
   bool has_dropped_copies_ = false;
   Arrivals arrivals_;
+  std::vector<Ipv4Address> lost_asbrs_;               // in order: those that are not in step
+  std::optional<Ipv4Address> next_to_tell_of_asbrs_;  // while some clients have yet to hear of a change
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

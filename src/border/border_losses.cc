@@ -15,7 +15,7 @@ constexpr Duration kBetweenRefreshes = 3s;
 void Border::flush_outvoted_reflectors() {
   for (const Ipv4Address lost : outside_) {
     const Peer& peer = peers_.at(lost).peer;
-    if (!peer.is_reflector() || !peer.has_stale_routes()) continue;
+    if (!peer.is_reflector() || peer.is_asbr() || !peer.has_stale_routes()) continue;
     for (const Ipv4Address live : outside_) {
       const Peer& other = peers_.at(live).peer;
       if (live != lost && other.is_reflector() && other.is_in_step()) rib_.flush_stale_beside(lost, live);
@@ -206,7 +206,8 @@ void Border::refresh_reflectors(Time now) {
   reflectors_refreshed_at_ = now;
   PeerContext context = context_at(now);
   for (const Ipv4Address address : outside_) {
-    if (Peer& peer = peers_.at(address).peer; peer.is_reflector()) peer.ask_for_routes(context);
+    if (Peer& peer = peers_.at(address).peer; peer.is_reflector() && !peer.is_asbr())
+      peer.ask_for_routes(context);
     update_status(address);
   }
 }

@@ -13,6 +13,10 @@ constexpr size_t kPacedPrefixes = 1024;
 }  // namespace
 
 void Border::work(Time now, bgp::SegmentSink& out) {
+  if (next_to_tell_of_asbrs_) {
+    tell_clients_of_asbrs(now);
+    return poll(now, out);
+  }
   PeerContext context = context_at(now);
   free_scrap();
   rib_.sweep(bgp::kPhaseCost);

@@ -36,15 +36,18 @@ bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
   const Ipv4Address address = own.customer.identity.address.value_or(Ipv4Address{});
   // A client offers the hold time that its customer has chosen.
   const uint16_t hold_s = outside != nullptr ? site.hold_s : UINT16_MAX;
+  const bool is_asbr = outside != nullptr && outside->role == config::PeerRole::asbr;
+  bgp::AfiSafiSet families{AfiSafi::vpnv4, AfiSafi::vpnv6};
+  if (!is_asbr) families.add(AfiSafi::rt_constraint);
   return {.local = IpAddress::from(address),
           .remote = IpAddress::from(remote),
           .mss = mss_toward(remote, outside, site.core),
           .hold_s = std::min<uint16_t>(hold_s, kLongestHold.count()),
           .local_asn = site.asn,
-          .remote_asn = site.asn,
+          .remote_asn = is_asbr ? outside->asn : site.asn,
           .router_id = address,
           .buffer_kb = kBufferKb,
-          .families = {AfiSafi::vpnv4, AfiSafi::vpnv6, AfiSafi::rt_constraint},
+          .families = families,
           .passive = outside == nullptr,
           .shutdown = outside != nullptr && outside->shutdown,
           .graceful_restart = true,
@@ -82,9 +85,11 @@ void Peer::configure(PeerContext& context, const config::BorderPeer* config) {
   only_external_ = config != nullptr && is_reflector() && config->vpns == config::Vpns::external;
   Listener listener(*this, context);
   session_.configure(listener.lend(), settings_for(context.config, address(), config));
+  set_crossing(context, Crossing::of(context.config.site, config));
   if (session_.settings().shutdown) return stop(context, bgp::ErrorCode::shut_down, context.now);
   if (session_.idle_until() == kNever) session_.release(context.now);
   if (session_.established() != nullptr) start_export(context.rib);
+  enforce_max_prefix(context);
 }
 
 void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until, std::string_view message) {

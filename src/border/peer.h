@@ -33,6 +33,7 @@ struct PeerContext {
   Time oldest_stale = kNever;          // since when a client has been gone whose routes are still passed on
   bool relays_stale_routes = false;    // of a peer outside
   bool may_have_been_cut_off = false;  // and not all whose routes it has are back
+  std::span<const Ipv4Address> lost_asbrs;  // in order
 };
 
 // Without `outside`, for a session inside the site.
@@ -111,6 +112,8 @@ class Peer {
   void name_stale_pes(const PeerContext& context, absl::FunctionRef<const Peer&(Ipv4Address)> peer_at);
   void ask_for_routes(PeerContext& context);
 
+  void tell_of_asbrs(const PeerContext& context);  // border_asbrs.cc
+
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
   [[nodiscard]] bgp::PeerStatistics statistics(Time now, const Rib& rib) const;
 
@@ -118,7 +121,9 @@ class Peer {
   [[nodiscard]] const bgp::Session& session() const { return session_; }
   [[nodiscard]] const UnusableRoutes& unusable_routes() const { return unusable_; }
   [[nodiscard]] bool is_client() const { return !role_; }
-  [[nodiscard]] bool is_reflector() const { return role_ == config::PeerRole::reflector; }
+  [[nodiscard]] bool is_asbr() const { return role_ == config::PeerRole::asbr; }
+  // One of the operator's routers. An ASBR is paced, and kept through a restart, as a reflector is.
+  [[nodiscard]] bool is_reflector() const { return role_ == config::PeerRole::reflector || is_asbr(); }
   // It is up, and has sent its whole table.
   [[nodiscard]] bool is_in_step() const { return helper_.is_in_step(session_); }
   [[nodiscard]] bool has_stale_routes() const { return helper_.has_stale_routes(); }
@@ -166,6 +171,7 @@ class Peer {
     archive.advisory(unusable_, aged_rds_);
     archive(aged_rds_.told());
     archive.advisory(bytes_to_receipt_, sent_prefixes_);
+    archive(crossing_);
     archive.require(session_.established() != nullptr ||
                     (aged_rds_.told().empty() && !aged_rds_.is_heeded() && !owes_end_of_rib_ &&
                      !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ && !is_held() &&
@@ -200,6 +206,7 @@ class Peer {
   // peer_input.cc
   std::optional<bgp::Notification> on_update(PeerContext& context, bgp::Channel& channel, Bytes body,
                                              const bgp::Update& update, Cost until);
+  [[nodiscard]] bool may_name(const IpAddress& next_hop) const;
   std::optional<Path> path_in(const PeerContext& context, const bgp::Channel& channel,
                               const bgp::Update& update, Bytes body);
   void on_end_of_rib(PeerContext& context, bgp::AfiSafi kind);
@@ -208,6 +215,10 @@ class Peer {
   void remove_membership(Rib& rib, const Membership& membership);
   void mark_memberships_stale();
   void end_memberships(Rib& rib);
+
+  // border_asbrs.cc
+  void set_crossing(PeerContext& context, Crossing crossing);
+  void enforce_max_prefix(PeerContext& context);
 
   // peer_output.cc
   void start_export(Rib& rib) const;
@@ -230,6 +241,7 @@ class Peer {
   DueWithdrawals due_withdrawals_;
   AgedRds aged_rds_;
   UnusableRoutes unusable_;
+  routing::Shared<Crossing> crossing_;
   PagedMap<Membership, bool> memberships_;  // and whether each is from an earlier session
   bgp::PeerCounters counters_;
   Time end_of_rib_by_ = kNever;   // while a peer outside may hold routes from an earlier session

@@ -10,6 +10,7 @@ using bgp::AfiSafi;
 
 constexpr Cost kMessageCost = 500;
 constexpr Cost kMessageByteCost = 3;
+constexpr Cost kCrossingCost = 500;
 constexpr Cost kMembershipCost = 1000;
 
 constexpr size_t kMultiprotocol = 1;
@@ -33,9 +34,11 @@ Target wanted_by(const Membership& membership) {
 }
 
 // Calls `apply(key, tag, prefixes)` for as much of `nlri` as fits the slice.
-void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const bgp::NlriList& nlri,
-               const auto& apply) {
+void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const Peer& sender,
+               const bgp::NlriList& nlri, const auto& apply) {
   nlri.for_each_run([&](bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+    if (sender.is_asbr() && !config::has_known_type(tag.rd)) return;
+    if (sender.is_asbr()) tag.rd = config::rd_by_way_of(sender.address(), tag.rd);
     slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       const TableKey key{tag.rd, bgp::family_of(nlri.kind())};
       const Cost until = rib.spent() + allowance;
@@ -65,14 +68,16 @@ void Peer::read(PeerContext& context, Cost allowance) {
   Listener listener(*this, context, until);
   const bgp::SessionContext lent = listener.lend();
   if (memberships_by_ == kOverdue) end_memberships(context.rib);
-  while (context.rib.spent() < until && !context.rib.is_congested(address()) && session_.read(lent))
+  while (context.rib.spent() < until && !context.rib.is_congested(address()) && session_.read(lent)) {
     context.rib.charge(kMessageCost);
+    enforce_max_prefix(context);
+  }
 }
 
 std::optional<bgp::Notification> Peer::Listener::on_update(bgp::Channel& channel, Bytes body) {
   if (!update_) update_.emplace();
   context_.rib.charge(kMessageByteCost * body.size());
-  if (auto error = decode_update(body, {channel.families(), true, true}, *update_)) return error;
+  if (auto error = decode_update(body, {channel.families(), true, !peer_.is_asbr()}, *update_)) return error;
   return peer_.on_update(context_, channel, body, *update_, until_);
 }
 
@@ -112,7 +117,7 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
     unusable_.remove(key.rd, prefixes);
   };
   bgp::BasicUpdateSlice<Rib> slice(rib, channel.prefixes_read(), until);
-  take_runs(slice, rib, update.withdrawn[kMultiprotocol], withdraw);
+  take_runs(slice, rib, *this, update.withdrawn[kMultiprotocol], withdraw);
   const bgp::NlriList& announced = update.announced[kMultiprotocol].nlri;
   auto path = announced.empty() ? std::nullopt : path_in(context, channel, update, body);
   // Its End-of-RIB says nothing, as that is forced at once after a late start.
@@ -121,21 +126,27 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
                               ? std::optional(recovery_ends_at)
                               : std::nullopt;
   const bool external = path && is_client() && take_external_mark(*path);
-  take_runs(slice, rib, announced, [&](TableKey key, bgp::VpnTag tag, std::span<const Prefix> prefixes) {
-    // No sandbox can use a stack, and its first label alone would lead elsewhere.
-    if (!path || tag.has_label_stack) {
-      withdraw(key, tag, prefixes);
-      const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
-      if (!is_client() && (tag.has_label_stack || next_hop.family != Family::ipv4))
-        unusable_.add(tag, next_hop, prefixes);
-      return;
-    }
-    unusable_.remove(key.rd, prefixes);
-    path->label = tag.label;
-    rib.announce(address(), key, *path, prefixes, external, held_until);
-  });
+  take_runs(slice, rib, *this, announced,
+            [&](TableKey key, bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+              // No sandbox can use a stack, and its first label alone would lead elsewhere.
+              if (!path || tag.has_label_stack) {
+                withdraw(key, tag, prefixes);
+                const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
+                if (!is_client() && (tag.has_label_stack || !may_name(next_hop)))
+                  unusable_.add(tag, next_hop, prefixes);
+                return;
+              }
+              unusable_.remove(key.rd, prefixes);
+              path->label = tag.label;
+              rib.announce(address(), key, *path, prefixes, external, held_until);
+            });
   channel.set_prefixes_read(slice.is_cut_short() ? channel.prefixes_read() + slice.taken() : 0);
   return std::nullopt;
+}
+
+// A label means something only to the router that gave it, so a client or an ASBR speaks for itself alone.
+bool Peer::may_name(const IpAddress& next_hop) const {
+  return next_hop.family == Family::ipv4 && (next_hop.v4() == address() || !(is_client() || is_asbr()));
 }
 
 // Nothing if the UPDATE's routes are to be taken as withdrawn.
@@ -143,16 +154,22 @@ std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel
                                   const bgp::Update& update, Bytes body) {
   const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
   const bool is_damaged = update.damage == bgp::Damage::treat_as_withdraw;
-  if (is_damaged || next_hop.family != Family::ipv4 || (is_client() && next_hop.v4() != address())) {
+  if (is_damaged || !may_name(next_hop)) {
     if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
     counters_.last_damaged = is_damaged ? update.damaged : bgp::AttributeType::next_hop;
     return std::nullopt;
   }
+  std::optional<Buffer> crossed;
+  if (is_asbr()) {
+    context.rib.charge(kCrossingCost);
+    crossed = crossing_->inward(update.attributes);
+    if (!crossed) return std::nullopt;
+  }
   // A reflector's copy of the route of a site that we peer with could only outvote that site's withdrawal.
   const auto reflect_unless_from = [&](std::span<const Ipv4Address> clusters) {
-    return reflect(attributes_of(body), {.cluster_id = session_.settings().router_id,
-                                         .originator = channel.received().router_id,
-                                         .known_clusters = clusters});
+    return reflect(crossed ? *crossed : attributes_of(body), {.cluster_id = session_.settings().router_id,
+                                                              .originator = channel.received().router_id,
+                                                              .known_clusters = clusters});
   };
   auto attributes = reflect_unless_from(is_reflector() ? context.site_clusters : context.own_clusters);
   if (!attributes) {

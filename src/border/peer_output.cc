@@ -22,7 +22,7 @@ void Peer::start_export(Rib& rib) const {
   if (is_held()) return;
   const bgp::Channel& channel = *session_.established();
   rib.start_export(address(), {channel.families(), channel.received().long_lived.has_value(), only_external_,
-                               aged_rds_.is_heeded()});
+                               aged_rds_.is_heeded(), crossing_});
 }
 
 bool Peer::can_send_updates(const Rib& rib, Lane lane) const {
@@ -188,6 +188,7 @@ void Peer::name_stale_pes(const PeerContext& context, absl::FunctionRef<const Pe
 void Peer::send_all_memberships(PeerContext& context) {
   if (is_client()) {
     if (context.relays_stale_routes) tell_of_stale_routes(context);
+    if (!context.lost_asbrs.empty()) tell_of_asbrs(context);
     return;
   }
   for (const Target target : context.rib.imported_targets()) send_membership(context.now, target, true);

@@ -9,7 +9,7 @@
 namespace perch::border {
 
 nlohmann::json Peer::describe(Time now, const Rib& rib) const {
-  constexpr std::array kRoles{"reflector", "site", "internet"};
+  constexpr std::array kRoles{"reflector", "site", "internet", "asbr"};
   const RouteCounts counts = rib.counts(address());
   nlohmann::json row = bgp::describe_session(now, session_, counters_);
   row.update({{"role", role_ ? kRoles[raw(*role_) % kRoles.size()] : "client"},
@@ -120,7 +120,13 @@ nlohmann::json Border::describe_peers(Time now, const bgp::PeerSelection& select
       return false;
     }
     page["peers"].push_back(peers_.at(address).peer.describe(now, rib_));
-    page["peers"].back()["vni"] = raw(site().core.vni);
+    nlohmann::json& row = page["peers"].back();
+    row["vni"] = raw(site().core.vni);
+    if (const config::BorderPeer* asbr = config::asbr_at(site(), address)) {
+      if (asbr->graceful_shutdown) row["options"]["graceful_shutdown"] = true;
+      if (asbr->max_prefix)
+        row["max_prefix"] = bgp::describe_max_prefix(*asbr->max_prefix, rib_.counts(address).received);
+    }
     return true;
   };
   if (selection.address) {

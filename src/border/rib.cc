@@ -289,9 +289,14 @@ void Rib::add_target(TableKey key, Table& table, Target target) {
   TargetUse& use = targets_[target];
   use.tables.insert(key);
   use.bytes += table.charged_bytes;
-  for (const Ipv4Address address : use.peers) {
-    if (Subscription* subscription = subscribe(address, key, table)) subscription->add_new_target(target);
-  }
+  const auto offer = [&](const PagedSet<Ipv4Address>& peers) {
+    for (const Ipv4Address address : peers) {
+      if (!wants(std::as_const(peers_).at(address), target)) continue;
+      if (Subscription* subscription = subscribe(address, key, table)) subscription->add_new_target(target);
+    }
+  };
+  offer(use.peers);
+  if (target != kEveryTarget) offer(peers_that_want(kEveryTarget));  // for the ASBRs among them
 }
 
 // The table has no routes, so its subscriptions need no review.

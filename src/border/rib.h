@@ -20,6 +20,7 @@
 #include "border/forecast.h"
 #include "border/paged.h"
 #include "border/subscription.h"
+#include "routing/shared.h"
 
 namespace perch::border {
 
@@ -29,6 +30,8 @@ struct ExportRules {
   bool takes_long_lived_stale = false;  // RFC 9494, 4.3
   bool only_external = false;
   bool heeds_ages = false;  // so it is sent the routes that are kept inside, too; see aged_rds.h
+  routing::Shared<Crossing>
+      crossing;  // of an ASBR, which asks for every target and is sent those that this covers
 
   bool operator==(const ExportRules&) const = default;
 
@@ -36,6 +39,7 @@ struct ExportRules {
   void fields(Archive& archive) {
     archive(families, takes_long_lived_stale, only_external);
     archive.advisory(heeds_ages);
+    archive(crossing);
   }
 };
 
@@ -384,6 +388,7 @@ class Rib {
   Subscription* subscribe(Ipv4Address address, TableKey key, Table& table);
   void unsubscribe(Ipv4Address address, TableKey key);
   [[nodiscard]] static Filter empty_filter(Ipv4Address address, const Peer& peer);
+  [[nodiscard]] static bool wants(const Peer& peer, Target target);
   [[nodiscard]] bool is_subscribed(Ipv4Address address, TableKey key) const;
   void drop_ended_subscription(Ipv4Address address, TableKey key, Table& table);
   void review_subscription(Ipv4Address address, TableKey key, Table& table);

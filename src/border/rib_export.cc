@@ -105,6 +105,11 @@ bool Rib::is_subscribed(Ipv4Address address, TableKey key) const {
   return peer != nullptr && peer->subscribed.contains(key);
 }
 
+bool Rib::wants(const Peer& peer, Target target) {
+  const bool is_asbr = peer.rules && peer.rules->crossing->exists();
+  return is_asbr ? peer.rules->crossing->covers(target) : peer.interests.contains(target);
+}
+
 // With no targets, so that it passes nothing.
 Filter Rib::empty_filter(Ipv4Address address, const Peer& peer) {
   return {address, peer.is_client,        peer.rules->takes_long_lived_stale, peer.rules->only_external,
@@ -147,7 +152,7 @@ void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
   Peer& peer = peers_.at(address);
   Filter filter = empty_filter(address, peer);
   for (const Target each : table.targets) {
-    if (peer.interests.contains(each)) filter.targets.push_back(each);
+    if (wants(peer, each)) filter.targets.push_back(each);
   }
   if (peer.is_client && table.senders.size() > 1 && peer.sourced.contains(key)) filter.add(kEveryTarget);
   spent_ += kSubscriberCost * table.targets.size();
@@ -282,8 +287,8 @@ size_t Rib::take_turn(Ipv4Address address, TableKey key, PullLimit limit, Buffer
   Table& table = tables_.at(key);
   Subscription& subscription = table.subscribers.at(address);
   memory_bytes_ -= subscription.memory_bytes();
-  const Sent sent =
-      subscription.send(key, table.routes, std::min(kPrefixesInATurn, limit.prefixes), limit.bytes, out);
+  const Sent sent = subscription.send(key, table.routes, std::min(kPrefixesInATurn, limit.prefixes),
+                                      limit.bytes, out, *std::as_const(peers_).at(address).rules->crossing);
   memory_bytes_ += subscription.memory_bytes();
   const uint64_t counted = subscription.advertised();
   subscription.recount(table.routes);

@@ -8,6 +8,7 @@ namespace {
 constexpr Cost kStepCost = 500;
 constexpr Cost kReadRecordCost = 40;
 constexpr Cost kSentPathCost = 200;
+constexpr Cost kCrossingPathCost = 1000;
 constexpr Cost kSentByteCost = 3;  // with TCP's work on it
 constexpr size_t kMostRecordsInATurn = 256;
 
@@ -24,7 +25,8 @@ void withdraw(TableKey key, Bytes prefixes, Buffer& out) {
 // Joins neighbouring records that have one path into the same UPDATEs.
 class UpdatePacker {
  public:
-  UpdatePacker(TableKey key, const RdTable& table, Buffer& out) : key_(key), table_(table), out_(out) {}
+  UpdatePacker(TableKey key, const RdTable& table, Buffer& out, const Crossing* crossing = nullptr)
+      : key_(key), table_(table), out_(out), crossing_(crossing) {}
 
   void add(const Record& record) {
     if (record.source != first_.source || !std::ranges::equal(record.difference, first_.difference)) finish();
@@ -39,8 +41,16 @@ class UpdatePacker {
   void finish() {
     if (first_.prefixes.empty()) return;
     const Path path = table_.path_of(first_);
-    bgp::UpdateWriter(out_, bgp::vpn(key_.family), IpAddress::from(path.next_hop), {key_.rd, path.label})
-        .announce(path.attributes, joined_.empty() ? first_.prefixes : joined_);
+    const Bytes prefixes = joined_.empty() ? first_.prefixes : joined_;
+    bgp::UpdateWriter writer(out_, bgp::vpn(key_.family), IpAddress::from(path.next_hop),
+                             {key_.rd, path.label});
+    if (crossing_ == nullptr) {
+      writer.announce(path.attributes, prefixes);
+    } else if (const auto attributes = crossing_->outward(path.attributes)) {
+      writer.announce(*attributes, prefixes);
+    } else {
+      withdraw(key_, prefixes, out_);
+    }
     first_ = {};
     joined_.clear();
     ++paths_;
@@ -52,6 +62,7 @@ class UpdatePacker {
   TableKey key_;
   const RdTable& table_;
   Buffer& out_;
+  const Crossing* crossing_;
   Record first_;
   Buffer joined_;
   size_t paths_ = 0;
@@ -193,10 +204,10 @@ std::pair<RecordNumber, RecordNumber> Subscription::records_of_concern(const RdT
 }
 
 Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes,
-                        Buffer& out) {
+                        Buffer& out, const Crossing& crossing) {
   if (owes_withdrawals()) return send_withdrawals(key, most_prefixes, out);
   const size_t bytes_before = out.size();
-  UpdatePacker packer(key, table, out);
+  UpdatePacker packer(key, table, out, crossing.exists() ? &crossing : nullptr);
   size_t prefixes = 0;
   size_t records = 0;
   const auto range = records_of_concern(table);
@@ -229,7 +240,8 @@ Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes
     sends_repeats_ = false;
   }
   return {prefixes, kStepCost + kReadRecordCost * (records + table.sources().size()) +
-                        kSentPathCost * packer.paths() + kSentByteCost * (out.size() - bytes_before)};
+                        (crossing.exists() ? kCrossingPathCost : kSentPathCost) * packer.paths() +
+                        kSentByteCost * (out.size() - bytes_before)};
 }
 
 Sent Subscription::send_withdrawals(TableKey key, size_t most_prefixes, Buffer& out) {

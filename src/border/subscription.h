@@ -7,6 +7,7 @@
 // queued here. Those withdrawals leave before any more of the log, which may have the prefix again.
 
 #include "base/cost.h"
+#include "border/crossing.h"
 #include "border/rd_table.h"
 #include "tcp/byte_queue.h"
 
@@ -70,7 +71,8 @@ class Subscription {
   void on_changes(const RdTable& table, std::span<const BestChange> changes);
 
   // Appends UPDATEs for about so many prefixes, or until `out` has about so many bytes.
-  Sent send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes, Buffer& out);
+  Sent send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes, Buffer& out,
+            const Crossing& crossing = {});
 
   // The routes that passed the filter at the last recount().
   [[nodiscard]] uint32_t advertised() const { return advertised_; }

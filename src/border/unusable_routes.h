@@ -31,6 +31,7 @@ class UnusableRoutes {
   struct Route {
     IpAddress next_hop;
     config::Label label{};
+    bool is_third_party = false;  // an ASBR has named another router as the next hop
   };
 
   static routing::Via via_of(config::RouteDistinguisher rd, const Route& route);

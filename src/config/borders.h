@@ -16,12 +16,13 @@ enum class PeerRole : uint8_t {
   reflector,  // the operator's, or any other PE: VPNv4 and VPNv6
   site,       // a border of another site
   internet,   // a router that has the Internet's table as plain IPv4 and IPv6 unicast
+  asbr,       // the edge of an MPLS core in another AS: inter-AS option B (RFC 4364, 10b); see asbrs.h
 };
 
 // Whose routes a reflector is sent.
 enum class Vpns : uint8_t { external, all };
 
-// An iBGP session from the borders to a router outside the site.
+// A session from the borders to a router outside the site. It is iBGP, but to an ASBR.
 struct BorderPeer {
   Ipv4Address address;  // on the core subnet, or beyond its gateways
   PeerRole role = PeerRole::reflector;
@@ -34,6 +35,14 @@ struct BorderPeer {
   std::optional<Bfd> bfd;  // multihop (RFC 5883) if the peer is beyond the core subnet
   bool shutdown = false;
 
+  // The rest is an ASBR's. Only routes with one of its `targets` go to it or come from it.
+  Asn asn = 0;
+  std::vector<TargetRange> targets;
+  // These two are off as for a Neighbour.
+  std::optional<MaxPrefix> max_prefix;
+  bool graceful_shutdown = false;
+
+  [[nodiscard]] Format since(const void* field) const { return field >= &asn ? kAsbrFormat : Format{}; }
   [[nodiscard]] bool is_peer_of(BorderId id) const { return border.value_or(id) == id; }
   bool operator==(const BorderPeer&) const = default;
 };

@@ -89,6 +89,12 @@ void Checker::bfd(const std::optional<Bfd>& bfd) {
   range("bfd.multiplier", bfd->multiplier, 1, UINT8_MAX);
 }
 
+void Checker::max_prefix(const std::optional<MaxPrefix>& max_prefix) {
+  if (!max_prefix) return;
+  range("max_prefix.limit", max_prefix->limit, 1, UINT32_MAX);
+  range("max_prefix.warn_percent", max_prefix->warn_percent, 1, 100);
+}
+
 void Checker::switches(const std::vector<Endpoint>& switches) {
   require(!switches.empty(), "switches", "needs at least one switch");
   std::set<Ipv4Address> seen;

@@ -54,6 +54,7 @@ class Checker {
   void backbone_prefixes(std::string_view key, const std::vector<Prefix>& prefixes);
   void password(std::string_view key, std::string_view password);
   void bfd(const std::optional<Bfd>& bfd);
+  void max_prefix(const std::optional<MaxPrefix>& max_prefix);
   void switches(const std::vector<Endpoint>& switches);
 
   [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }

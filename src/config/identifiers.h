@@ -34,6 +34,17 @@ constexpr bool is_route_target(ExtendedType type) {
   return transitive == 0x0002 || transitive == 0x0102 || transitive == 0x0202;
 }
 
+// Route targets of one administrator. Written "64500:7", "64500:100-199" or "64500:*".
+struct TargetRange {
+  ExtendedCommunity first{};
+  ExtendedCommunity last{};
+
+  [[nodiscard]] constexpr bool covers(ExtendedCommunity target) const {
+    return first <= target && target <= last;
+  }
+  bool operator==(const TargetRange&) const = default;
+};
+
 // RFC 8092. Written "64500:1:2".
 struct LargeCommunity {
   uint32_t global = 0;

@@ -119,8 +119,8 @@ SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), 
        KEY(gateways), KEY(mtu), KEY(remote_subnets));
 SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(RpkiCache, REQUIRED(address), KEY(port));
-SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(border), KEY(vpns), KEY(md5_password), KEY(bfd),
-       KEY(shutdown));
+SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(asn), KEY(targets), KEY(border), KEY(vpns),
+       KEY(md5_password), KEY(bfd), KEY(max_prefix), KEY(graceful_shutdown), KEY(shutdown));
 SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence::required),
        key<ExtendedForm<kTarget>>("defaults", &T::defaults, Presence::required),
        key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));

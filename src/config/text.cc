@@ -70,6 +70,11 @@ std::string format_assigned(Assigned assigned) {
   return fmt::format("{}{}:{}", authority, authority <= UINT16_MAX ? "L" : "", value & UINT16_MAX);
 }
 
+// The bits of a route target that hold its number.
+uint64_t number_mask(ExtendedCommunity target) {
+  return raw(target) >> 56 == kShortAs ? UINT32_MAX : UINT16_MAX;
+}
+
 // Takes " ge 16" from the front of `rest`, if it is there. False if what follows the word is no length.
 bool take_length(std::string_view& rest, std::string_view word, std::optional<uint8_t>& length) {
   const auto [first, after] = cut(rest, ' ');
@@ -216,6 +221,27 @@ std::string to_string(RouteDistinguisher rd) {
   const uint64_t value = raw(rd);
   return value >> 48 <= kLongAs ? format_assigned({value >> 48, value & kSixBytes})
                                 : fmt::format("{:#018x}", value);
+}
+
+std::optional<TargetRange> parse_target_range(std::string_view text) {
+  const auto [authority, numbers] = cut(text, ':');
+  const auto target = [authority = authority](std::string_view number) {
+    return parse_extended_community(fmt::format("target:{}:{}", authority, number));
+  };
+  const auto [low, high] = cut(numbers, '-');
+  const auto first = target(numbers == "*" ? "0" : low);
+  if (!first) return std::nullopt;
+  if (numbers == "*") return TargetRange{*first, ExtendedCommunity{raw(*first) | number_mask(*first)}};
+  const auto last = low == numbers ? first : target(high);
+  return last && *first <= *last ? std::optional(TargetRange{*first, *last}) : std::nullopt;
+}
+
+std::string to_string(TargetRange range) {
+  const uint64_t mask = number_mask(range.first);
+  const std::string first = format_assigned({raw(range.first) >> 56, raw(range.first) & kSixBytes});
+  if (range.first == range.last) return first;
+  if (raw(range.last) - raw(range.first) == mask) return first.substr(0, first.find(':')) + ":*";
+  return fmt::format("{}-{}", first, raw(range.last) & mask);
 }
 
 std::optional<PrefixRange> parse_prefix_range(std::string_view text) {

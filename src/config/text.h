@@ -19,6 +19,7 @@ std::optional<ExtendedCommunity> parse_extended_community(std::string_view text)
 std::optional<ExtendedType> parse_extended_type(std::string_view text);
 std::optional<LargeCommunity> parse_large_community(std::string_view text);
 std::optional<RouteDistinguisher> parse_route_distinguisher(std::string_view text);
+std::optional<TargetRange> parse_target_range(std::string_view text);
 std::optional<PrefixRange> parse_prefix_range(std::string_view text);
 std::optional<PortRange> parse_port_range(std::string_view text);
 std::optional<uint8_t> parse_dscp(std::string_view text);  // a number, or a name such as EF, af41 or cs5
@@ -29,6 +30,7 @@ std::string to_string(ExtendedCommunity community);
 std::string to_string(ExtendedType type);
 std::string to_string(const LargeCommunity& community);
 std::string to_string(RouteDistinguisher rd);
+std::string to_string(TargetRange range);
 std::string to_string(const PrefixRange& range);
 std::string to_string(PortRange range);
 

@@ -1,9 +1,12 @@
+#include "config/asbrs.h"
 #include "config/checker.h"
+#include "config/internet.h"
 
 namespace perch::config {
 namespace {
 
 constexpr size_t kMaxPeers = 512;
+constexpr size_t kMaxTargetRanges = 256;
 constexpr uint8_t kLongestPoolWithBorders = 29;
 
 void check_addresses(Checker& check, const Site& site, const std::vector<Ipv4Address>& addresses) {
@@ -22,6 +25,39 @@ void check_addresses(Checker& check, const Site& site, const std::vector<Ipv4Add
   });
 }
 
+void check_target_range(Checker& check, const Borders& borders, TargetRange range) {
+  std::vector<ExtendedCommunity> own{kClaimTarget};
+  if (const auto& internet = borders.internet_targets)
+    own.insert(own.end(), {internet->table, internet->defaults, internet->customers});
+  for (const ExtendedCommunity target : own) {
+    check.require(!range.covers(target), "",
+                  "{} covers {}, which is for Internet access and stays in this AS", to_string(range),
+                  to_string(target));
+  }
+}
+
+void check_asbr(Checker& check, const Site& site, const BorderPeer& peer) {
+  check.require(site.core.subnet.contains(IpAddress::from(peer.address)), "address",
+                "{} is not on the core subnet, {}; labelled frames cross no router", peer.address,
+                site.core.subnet);
+  check.require(std::ranges::count(site.reflectors, peer.address) == 0, "address", "{} is a reflector's",
+                peer.address);
+  check.require(peer.asn != 0, "asn", "is needed for an ASBR");
+  check.asn("asn", peer.asn);
+  check.require(peer.asn != site.asn, "asn", "is the site's own; option B needs another AS");
+  check.require(!peer.border, "border", "cannot be set for an ASBR: every border peers with it");
+  check.require(!peer.targets.empty(), "targets",
+                "must name the route targets that may cross to and from this ASBR, such as \"{}:*\"",
+                peer.asn);
+  check.each("targets", peer.targets, kMaxTargetRanges,
+             [&](TargetRange range) { check_target_range(check, *site.borders, range); });
+  check.max_prefix(peer.max_prefix);
+  for (const Ipv4Address other : asbrs_of(site)) {
+    check.require(other == peer.address || (other.value - peer.address.value) % kAsbrAddressesInAnRd != 0,
+                  "address", "has the same last 13 bits as the ASBR {}; choose another", other);
+  }
+}
+
 void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
   const IpAddress address = IpAddress::from(peer.address);
   check.unicast("address", address);
@@ -36,6 +72,12 @@ void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
                 "cannot be `internet`: make that router a neighbour of a customer with `internet: gateway`");
   check.password("md5_password", peer.md5_password);
   check.bfd(peer.bfd);
+  if (peer.role == PeerRole::asbr) return check_asbr(check, site, peer);
+  for (const auto& [key, is_set] : {std::pair("asn", peer.asn != 0),
+                                    {"targets", !peer.targets.empty()},
+                                    {"max_prefix", peer.max_prefix.has_value()},
+                                    {"graceful_shutdown", peer.graceful_shutdown}})
+    check.require(!is_set, key, "applies only to a peer with `role: asbr`");
 }
 
 }  // namespace
@@ -60,6 +102,8 @@ void check_borders(Checker& check, const Site& site) {
       check_peer(check, site, peer);
       check.unique("address", seen, peer.address);
     });
+    check.require(asbrs_of(site).size() <= kMostAsbrs, "peers", "has {} ASBRs; the most is {}",
+                  asbrs_of(site).size(), kMostAsbrs);
     if (const auto& targets = borders.internet_targets) {
       check.require(std::set{targets->table, targets->defaults, targets->customers}.size() == 3,
                     "internet_targets", "must be three different targets");

@@ -282,10 +282,7 @@ void check_session_options(Checker& check, const Neighbour& neighbour) {
   check.require(neighbour.send_hold_s == 0 || neighbour.send_hold_s > neighbour.hold_s, "send_hold_s",
                 "must be more than hold_s, which is {}", neighbour.hold_s);  // RFC 9687
   check.password("md5_password", neighbour.md5_password);
-  if (neighbour.max_prefix) {
-    check.range("max_prefix.limit", neighbour.max_prefix->limit, 1, UINT32_MAX);
-    check.range("max_prefix.warn_percent", neighbour.max_prefix->warn_percent, 1, 100);
-  }
+  check.max_prefix(neighbour.max_prefix);
   check.bfd(neighbour.bfd);
 }
 

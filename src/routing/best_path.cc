@@ -1,5 +1,8 @@
 #include "routing/best_path.h"
 
+#include "base/random.h"
+#include "config/asbrs.h"
+
 namespace perch::routing {
 namespace {
 
@@ -118,14 +121,18 @@ void keep_equal_cost(Contest& contest) {
   contest.keep_lowest(Step::external, [](C c) { return c.source->protocol; });                  // (d)
 }
 
+// It stands in for an ASBR's router ID, and differs by RD, so that ASBRs share the traffic.
+uint64_t lot_of(const Via& via) { return config::is_from_asbr(via.rd) ? mix(raw(via.rd)) | 1 : 0; }
+
 // (f), then RFC 4456, 9, then (g); and last what tells apart one reflector's paths.
 auto tie_breaks(const Candidate& c) {
-  return std::tie(c.source->via.router_id, c.source->via.cluster_list_length, c.source->peer_address,
-                  c.source->via.rd, c.source->peer);
+  return std::tuple(lot_of(c.source->via), c.source->via.router_id, c.source->via.cluster_list_length,
+                    c.source->peer_address, c.source->via.rd, c.source->peer);
 }
 
 Step tie_break(const Source& best, const Source& other) {
-  if (best.via.router_id != other.via.router_id) return Step::router_id;
+  if (best.via.router_id != other.via.router_id || lot_of(best.via) != lot_of(other.via))
+    return Step::router_id;
   if (best.via.cluster_list_length != other.via.cluster_list_length) return Step::cluster_list_length;
   return best.peer_address != other.peer_address ? Step::peer_address : Step::route_distinguisher;
 }
@@ -136,9 +143,7 @@ size_t most_hops(const Source& best, const NextHop& hop, uint8_t max_paths) {
   return best.protocol == Protocol::static_route ? SIZE_MAX : max_paths;
 }
 
-}  // namespace
-
-Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths) {
+Choice choose_hops(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths) {
   Choice choice;
   choice.lost_at.resize(ids.size(), Step::filtered);
   choice.forwards.resize(ids.size(), false);
@@ -161,6 +166,30 @@ Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths
   }
   choice.best = ids[best.index];
   choice.lost_at[best.index] = Step::won;
+  return choice;
+}
+
+// The best path by any other ASBR, whatever it has lost on.
+void add_backup(const Paths& paths, std::span<const PathId> ids, Hops& hops) {
+  const IpAddress asbr = hops.front().address;
+  if (std::ranges::any_of(hops, [&](const NextHop& hop) { return hop.address != asbr; })) return;
+  PathIds others;
+  std::ranges::copy_if(ids, std::back_inserter(others), [&](PathId id) {
+    const Via& via = paths.source_of(id).via;
+    return config::is_from_asbr(via.rd) && via.next_hop.address != asbr;
+  });
+  const Choice second = choose_hops(paths, others, 1);
+  if (second.best == kNoPath) return;
+  hops.push_back(second.hops.front());
+  hops.back().is_backup = true;
+}
+
+}  // namespace
+
+Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths) {
+  Choice choice = choose_hops(paths, ids, max_paths);
+  if (choice.best != kNoPath && config::is_from_asbr(paths.source_of(choice.best).via.rd))
+    add_backup(paths, ids, choice.hops);
   return choice;
 }
 

@@ -28,7 +28,7 @@ enum class Step : uint8_t {
 
 struct Choice {
   PathId best = kNoPath;                   // none if all are filtered
-  Hops hops;                               // the best path's first
+  Hops hops;                               // the best path's first, and any backup last
   absl::InlinedVector<Step, 16> lost_at;   // for each path, as they were given
   absl::InlinedVector<bool, 16> forwards;  // likewise: it gave one of the hops
 };

@@ -1,5 +1,6 @@
 #include "routing/import_rules.h"
 
+#include "config/asbrs.h"
 #include "config/internet.h"
 
 namespace perch::routing {
@@ -14,6 +15,13 @@ bool is_public(const Via& via) {
   return via.rd == usual || via.rd == config::public_rd({.address = pe, .rd = usual});
 }
 
+bool admits_any(const Tenancy& tenancy, std::span<const ExtendedCommunity> targets,
+                std::span<const ExtendedCommunity> carried, const TenantMark& mark) {
+  return std::ranges::any_of(targets, [&](ExtendedCommunity target) {
+    return std::ranges::find(carried, target) != carried.end() && tenancy.admits(mark, target);
+  });
+}
+
 }  // namespace
 
 // A route with our mark has left this very table, and could only displace the one that it echoes. But an
@@ -25,15 +33,21 @@ bool ImportRules::is_loop(const Attributes& attributes) const {
 }
 
 bool ImportRules::imports(std::span<const ExtendedCommunity> carried, const TenantMark& mark) const {
-  return !targets || std::ranges::any_of(*targets, [&](ExtendedCommunity target) {
-    return std::ranges::find(carried, target) != carried.end() && tenancy->admits(mark, target);
-  });
+  return !targets || admits_any(*tenancy, *targets, carried, mark);
 }
 
 bool ImportRules::discards(const Via& via, const Attributes& attributes) const {
   if (!shed_next_hops.empty() && via.next_hop.address.family == Family::ipv4 &&
       std::ranges::binary_search(shed_next_hops, via.next_hop.address.v4()))
     return true;
+  // A packet for an ASBR leaves under the label alone, so only that ASBR's own word may lead there.
+  const auto asbr = std::ranges::find_if(
+      asbrs, [&](const AsbrImports& each) { return IpAddress::from(each.address) == via.next_hop.address; });
+  if (asbr != asbrs.end()) {
+    return via.rd != config::rd_by_way_of(asbr->address, via.rd) ||
+           !admits_any(*tenancy, asbr->targets, attributes.extended_communities, *via.tenant_mark);
+  }
+  if (config::is_from_asbr(via.rd)) return true;
   if (public_routes.only_from_internet && !via.next_hop.is_internet && is_public(via)) return true;
   return (loop_mark.discards && is_loop(attributes)) ||
          !imports(attributes.extended_communities, *via.tenant_mark);

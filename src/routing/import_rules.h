@@ -45,6 +45,14 @@ struct PublicRouteRule {
   }
 };
 
+// Routes by this next hop are imported only by these targets.
+struct AsbrImports {
+  Ipv4Address address;
+  std::vector<ExtendedCommunity> targets;
+
+  bool operator==(const AsbrImports&) const = default;
+};
+
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
 // nothing from the peer. The exceptions are a route of another VPN or tenant, which is discarded (RFC
 // 4364, 4.3.2), and a loop from a peer whose prefixes are limited.
@@ -71,6 +79,7 @@ struct ImportRules {
   ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
   LoopMark loop_mark;
   PublicRouteRule public_routes;
+  std::vector<AsbrImports> asbrs;  // all of the site's
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool is_loop(const Attributes& attributes) const;

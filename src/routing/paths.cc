@@ -1,5 +1,6 @@
 #include "routing/paths.h"
 
+#include "config/asbrs.h"
 #include "config/cost.h"
 #include "routing/best_path.h"
 
@@ -159,6 +160,7 @@ bool Paths::keeps_choice(ListId id, PathId removed, PathId added, uint8_t max_pa
   const auto is_of_no_account = [&](PathId path) {
     if (path == kNoPath) return true;
     if (path == list.best || is_own(source_of(path))) return false;
+    if (config::is_from_asbr(source_of(path).via.rd)) return false;  // it may be the backup
     const Choice duel = choose(*this, std::array{list.best, path}, max_paths);
     if (duel.best != list.best || duel.forwards[1] || duel.lost_at[1] == Step::distance) return false;
     if (duel.lost_at[1] < Step::med) return true;
@@ -272,7 +274,8 @@ bool Paths::carries_all(Entry entry, std::span<const ExtendedCommunity> targets)
   }
   const PathList& list = (*this)[entry.list()];
   if (list.carries_targets) return *list.carries_targets;
-  const bool carries = std::ranges::all_of(hops(list.hops), [&](const NextHop& hop) {
+  const bool carries = std::ranges::all_of(hops(list.hops), [&](NextHop hop) {
+    hop.is_backup = false;
     return has_targets(*std::ranges::find_if(list.paths, [&](PathId id) {
       return (*this)[id].verdict.accepted() && source_of(id).via.next_hop == hop;
     }));

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "config/asbrs.h"
 #include "routing/best_path.h"
 #include "routing/origin_validation.h"
 #include "routing/state.h"
@@ -172,7 +173,8 @@ std::string why_unusable(const Via& via) {
       return fmt::format("no static route in use leads to its next hop, {}",
                          via.indirect.value_or(IpAddress{}));
     default:
-      return "its next hop is not the IPv4 address of another PE";
+      return config::is_from_asbr(via.rd) ? "its next hop is not the IPv4 address of the ASBR that sent it"
+                                          : "its next hop is not the IPv4 address of another PE";
   }
 }
 

@@ -1,5 +1,7 @@
 #include "routing/revision.h"
 
+#include "config/asbrs.h"
+
 namespace perch::routing {
 namespace {
 
@@ -24,6 +26,7 @@ bool stands(TableState& table, const ImportRules& rules, const Admission& admiss
 
 Admission admission_of(const TableState& table, const Prefix& prefix, PathId path) {
   const Paths& paths = table.paths;
+  if (config::is_from_asbr(paths.source_of(path).via.rd)) return {};  // it has no tunnel to keep open
   return {prefix, copy_of(paths[paths[path].received].bytes()), paths.source_of(path).via.tenant_mark};
 }
 

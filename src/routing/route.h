@@ -31,11 +31,12 @@ struct NextHop {
   Vni circuit{};
   config::Label label{};
   bool is_internet = false;  // the PE is an Internet gateway, and takes packets only from public prefixes
+  bool is_backup = false;  // another ASBR, last in a list, for when the one that all the rest lead to is lost
 
   bool operator==(const NextHop&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const NextHop& n) {
-    return H::combine(std::move(h), n.kind, n.address, n.circuit, n.label, n.is_internet);
+    return H::combine(std::move(h), n.kind, n.address, n.circuit, n.label, n.is_internet, n.is_backup);
   }
 };
 

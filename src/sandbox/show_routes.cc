@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "border/route_listing.h"
+#include "config/asbrs.h"
 #include "config/forms.h"
 #include "config/text.h"
 #include "sandbox/show.h"
@@ -73,7 +74,8 @@ json path_json(const forwarding::Interfaces& interfaces, const routing::PathRepo
   if (path.validity) row["rpki"] = name_of(config::kWords<config::Validity>, *path.validity);
   if (path.distance) row["distance"] = *path.distance;
   if (path.via.indirect) row["bgp_next_hop"] = to_string(*path.via.indirect);
-  if (path.protocol == routing::Protocol::ibgp) row["rd"] = config::to_string(path.via.rd);
+  if (path.protocol == routing::Protocol::ibgp)
+    row["rd"] = config::to_string(config::as_announced(path.via.rd));
   return row;
 }
 

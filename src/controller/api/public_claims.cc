@@ -18,7 +18,7 @@ using Wishes = std::map<Family, std::vector<Wish>>;
 // Any reflector may lead to another site.
 bool has_backbone(const config::Site* site) {
   return site != nullptr && site->borders && std::ranges::any_of(site->borders->peers, [](const auto& peer) {
-           return peer.role != config::PeerRole::internet;
+           return peer.role == config::PeerRole::reflector || peer.role == config::PeerRole::site;
          });
 }
 

@@ -1,11 +1,14 @@
 // The part of Catalog that gives each customer a pair of borders, and judges a change of pairs.
 
+#include "config/asbrs.h"
 #include "controller/catalog/catalog.h"
 #include "controller/site/border_pairs.h"
 #include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {
+
+bool has_asbrs(const config::Site* site) { return site != nullptr && !config::asbrs_of(*site).empty(); }
 
 // Who is on which pair.
 class Shares {
@@ -105,6 +108,11 @@ std::optional<Rejection> Catalog::check_change_of_pairs(const Plan& plan) const 
     if (const Result<> spoken = check_spoken_by_all(cell_, kPairsFormat); !spoken)
       return conflict({"site.borders.pairs",
                        "can be above 1 only once every node is upgraded, but " + spoken.error().message});
+  }
+  if (has_asbrs(plan.site.get()) && !has_asbrs(cell_.site.get())) {
+    if (const Result<> spoken = check_spoken_by_all(cell_, kAsbrFormat); !spoken)
+      return conflict({"site.borders.peers",
+                       "can have an ASBR only once every node is upgraded, but " + spoken.error().message});
   }
 
   std::map<std::pair<PairNumber, PairNumber>, Result<>> ways;

@@ -1,6 +1,7 @@
 #include "controller/site/dispatch.h"
 
 #include "bgp/peer_config.h"
+#include "config/asbrs.h"
 #include "config/internet.h"
 #include "config/shared.h"
 #include "controller/site/border_pairs.h"
@@ -212,7 +213,7 @@ class Dispatcher {
       config::Router router =
           config::router_of(customer_.id, committed.revision, *committed.site, committed.stored->config);
       // Only a border needs its peers, and their passwords.
-      if (router.site.borders && !router.border()) router.site.borders->peers.clear();
+      if (router.site.borders && !router.border()) config::keep_only_asbrs(*router.site.borders);
       TaggedSaver out(config_);
       out(router);
       config_format_ = out.needed();
