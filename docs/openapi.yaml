@@ -1502,6 +1502,7 @@ components:
         as_path: {"type":"string"}
         communities: {"type":"array","items":{"type":"string"}}
         rpki: {"type":"string","enum":["unverified","not_found","valid","invalid"]}
+        tenants: {"type":"array","items":{"type":"string"}}
     MaxPrefixConfig:
       type: object
       properties:

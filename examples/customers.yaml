@@ -31,6 +31,7 @@ customers:
       export_targets: ["64500:2000"]
       shared_targets:  # who else in this site may use a target; they must name acme too
         - {target: "64500:9", with: ["*"]}
+      import_policy: from-vpn  # as anybody may send routes by that target
       backbone_filter: {max_as_path_length: 50, pass_attributes: [200], pass_extended_communities: ["0x4004"]}
     circuits:
       - name: head-office
@@ -80,6 +81,10 @@ customers:
           - name: own
             match: {prefix_list: internal, as_path: "^65010_"}
             set: {add_communities: ["64500:1:2000"]}
+      - name: from-vpn
+        terms:
+          - {match: {tenants: [acme]}}
+          - {match: {tenants: [payroll], prefixes: [198.51.100.0/24]}}
       - name: to-acme
         terms:
           - {match: {communities: [blackhole]}, action: reject}

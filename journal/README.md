@@ -287,9 +287,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
 | KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](bug-vpn-takes-another-sites-internet-target.md) | fixed |
 | KN43 | [A partner of a shared service could announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | fixed |
-| KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | open |
+| KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | fixed |
 | KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | fixed |
-| KN111b | [A deleted customer's route target can still go to a stranger with offices on other vendors' PEs](bug-retired-target-reaches-other-pes.md) | open |
+| KN111b | [A deleted customer's route target can still go to a stranger with offices on other vendors' PEs](bug-retired-target-reaches-other-pes.md) | fixed |
 | LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
@@ -559,7 +559,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | fixed |
 | BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | fixed |
 | BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | fixed |
-| BH1 | [A router that dies together with both of its customer's hosts keeps its routes, though its BFD is down](bug-router-dies-with-both-hosts.md) | open |
+| BH1 | [A router that dies together with both of its customer's hosts keeps its routes, though its BFD is down](bug-router-dies-with-both-hosts.md) | fixed |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | CN2 | [A policy that scrubbed communities let a dead router's route beat its backup](bug-policy-strips-llgr-stale.md) | fixed |
 | CN3 | [A router missed the Cease if the same apply changed its password](bug-cease-signed-with-the-new-password.md) | fixed |
@@ -1244,7 +1244,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 
 | ids | bug | state |
 | --- | --- | --- |
-| BH2 | [The audit calls the status false when a customer floods past its own limit for over 6 s](bug-audit-convicts-a-flooders-health.md) | open |
+| BH2 | [The audit calls the status false when a customer floods past its own limit for over 6 s](bug-audit-convicts-a-flooders-health.md) | fixed |
 | C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
 | C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |

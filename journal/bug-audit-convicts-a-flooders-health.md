@@ -1,6 +1,6 @@
 # The audit calls the status false when a customer floods past its own limit for over 6 s
 
-Bug BH2. Open. Effect: tests.
+Bug BH2. Fixed. Effect: tests.
 
 **Found by** an independent run of the audit, with seed 7411. `--only flood --minutes 1.5 --seed 7412` showed it too, on an earlier build.
 
@@ -8,8 +8,6 @@ Bug BH2. Open. Effect: tests.
 
 **Cause.** `check_health_in_gaps` convicts any 6 s of loss under that verdict. `check_shown` exempts a flooder, and this check does not.
 
-**Tried.** Nothing. An exemption must hold only for the flood at a customer's own limit, and not for an overloaded gate, which the status must name.
+**Fix.** The check leaves out the packets that a customer loses while its own flood is the only fault. An overloaded gate costs other customers packets too, and those still convict.
 
-**Until it is fixed.** Disregard `false_health` for a customer during its own `flood`.
-
-**Test.** Expected to fail: `tests/audit/test_flooders_health.py`.
+**Test.** `tests/audit/test_flooders_health.py`.

@@ -15,8 +15,8 @@ Having the gates tell the targets. That needs a gate that has survived, and come
 **Fix.** The lost writes can no longer have given the target away. A target that a customer has given up is retired, as its label is, and an `external` VPN of a stranger is refused it. So no witness is needed, and no restored customer waits.
 A VPN that still has a customer of the former user's tenant, or of one of its partners, may grow: a restore then only undoes a partner's removal. The site remembers the targets of 10,000 customers.
 
-It goes by `vpn.external`, the only sign that a VPN has offices on other PEs, so set that with direct peering too. Targets that 0.2.1 had already let go are not known. [Two cases are left.](bug-retired-target-reaches-other-pes.md)
+It goes by `vpn.external`, the only sign that a VPN has offices on other PEs, so set that with direct peering too. Targets that 0.2.1 had already let go are not known. [Two cases were left, and changed these rules.](bug-retired-target-reaches-other-pes.md)
 
-**Test.** `NoWriteThatEtcdMayLoseGivesABackupsTargetToAnotherExternalVpn` and `AnExternalVpnMayGrowAfterAPartnerHasLeftIt` in `tests/controller/holds_test.cc`. The first replaces a test that gave the target away, which is now refused.
+**Test.** `NoWriteThatEtcdMayLoseGivesABackupsTargetToAnotherExternalVpn` in `tests/controller/holds_test.cc`. It replaces a test that gave the target away, which is now refused.
 
 **Cost.** One more record in etcd for each customer that has given up a target. The buyer of an `external` VPN must renumber its other PEs.

@@ -182,6 +182,7 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
     const std::string internet = provider_number(backbone_target_number(customer));
     config["vpn"]["import_targets"].push_back(internet);
     config["vpn"]["shared_targets"].push_back({{"target", internet}, {"with", json::array({"*"})}});
+    config["vpn"]["extranet_targets"].push_back(internet);
   }
   if (plan.scenario().groups[customer.name.group].one_vpn) join_group_vpn(plan, customer, config);
   // The backbone's packets come from the reflectors, also to a customer that has no route of theirs.

@@ -205,7 +205,10 @@ void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
 }
 
 void Peer::on_adjacency_dead(PeerContext& context) {
-  if (bfd_down_in_restart_) helper_.stale.flush_stale(routes(context));
+  if (!bfd_down_in_restart_) return;
+  helper_.stale.flush_stale(routes(context));
+  // So its routes from before our own restart must go too, which takes our End-of-RIB.
+  context.eventful |= !std::exchange(has_sent_table_, true);
 }
 
 void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {

@@ -79,7 +79,8 @@ void check_shared(Checker& check, const Shared& shared);
 void check_session_options(Checker& check, const Neighbour& neighbour);
 void check_shared_targets(Checker& check, const Customer& customer);
 // `shared` are the policies of the site that the customer uses.
-void check_uses_of_rpki(Checker& check, const Customer& customer, const std::set<const Policy*>& shared);
+void check_uses_of_conditions(Checker& check, const Customer& customer,
+                              const std::set<const Policy*>& shared);
 void check_evpn(Checker& check, const Evpn& evpn);
 void check_borders(Checker& check, const Site& site);
 void check_backbone_filter(Checker& check, const BackboneFilter& filter);

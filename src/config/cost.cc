@@ -58,7 +58,7 @@ Cost pattern_cost(const std::string& text) {
 
 Cost term_cost(const Term& term) {
   return kTermCost + sum(term.match.prefixes, range_cost) + pattern_cost(term.match.as_path) +
-         kCommunityCost * (count_of(term.match.communities) + edits_of(term.set));
+         kCommunityCost * (count_of(term.match.communities) + term.match.tenants.size() + edits_of(term.set));
 }
 
 Cost policy_cost(const Policy& policy) { return kFilterCost + sum(policy.terms, term_cost); }
@@ -135,7 +135,7 @@ PolicySize size_of(std::span<const Term> terms) {
   size_t passed_on = 0;
   for (const Term& term : terms) {
     size.patterns += term.match.as_path.empty() ? 0 : 1;
-    size.matched_communities += count_of(term.match.communities);
+    size.matched_communities += count_of(term.match.communities) + term.match.tenants.size();
     size.edits = std::max(size.edits, passed_on + edits_of(term.set));
     if (term.action == Action::next) passed_on += edits_of(term.set);
   }
@@ -171,7 +171,9 @@ size_t allocated_bytes(const std::vector<Term>& terms) {
            const Match& match = term.match;
            return allocated_bytes(term.name) + allocated_bytes(match.prefix_list) +
                   allocated_size_of(match.prefixes) + allocated_bytes(match.as_path) +
-                  allocated_bytes(match.communities) + allocated_bytes(term.set);
+                  allocated_bytes(match.communities) + allocated_size_of(match.tenants) +
+                  sum(match.tenants, [](const std::string& tenant) { return allocated_bytes(tenant); }) +
+                  allocated_bytes(term.set);
          });
 }
 

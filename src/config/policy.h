@@ -74,8 +74,13 @@ struct Match {
   std::string as_path;           // a regex, searched in "64500 64501 {1,2}"; `_` is a space or either end
   Communities communities;       // any of them
   std::optional<Validity> rpki;  // only in a neighbour's import policy
+  // Any of them, written as in SharedTarget; "" is a route that names none. Only in `vpn.import_policy`.
+  std::vector<std::string> tenants;
 
-  [[nodiscard]] Format since(const void* field) const { return field >= &rpki ? kTenantFormat : Format{}; }
+  [[nodiscard]] Format since(const void* field) const {
+    if (field >= &tenants) return kPairsFormat;
+    return field >= &rpki ? kTenantFormat : Format{};
+  }
   bool operator==(const Match&) const = default;
 };
 

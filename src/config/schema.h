@@ -87,7 +87,8 @@ SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), TAG(vlan, VlanF
        KEY(rate_out_kbps), KEY(priority), KEY(shutdown), KEY(dhcp_relay), KEY(router_advertisements));
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
-SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities), KEY(rpki));
+SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities), KEY(rpki),
+       KEY(tenants));
 SCHEMA(Set, KEY(local_pref), KEY(med), KEY(prepend), KEY(remove_communities), KEY(add_communities));
 SCHEMA(Term, KEY(name), KEY(match), KEY(set), SHOWN(action));
 SCHEMA(Policy, REQUIRED(name), KEY(description), KEY(terms));

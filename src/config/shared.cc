@@ -135,7 +135,7 @@ std::optional<Problem> SharedChecker::check(const Customer& customer) {
   add("prefix_lists", customer.prefix_lists, uses.prefix_lists);
   add("policies", customer.policies, uses.policies);
   add("acls", customer.acls, uses.acls);
-  check_uses_of_rpki(uses.check, customer, uses.policies);
+  check_uses_of_conditions(uses.check, customer, uses.policies);
   if (uses.check.problem()) return uses.check.problem();
   uses.check.has_templates_filled_in = true;
   if (auto problem = uses_templates(customer) ? check_customer(uses.check, customer) : std::nullopt)

@@ -28,7 +28,7 @@ class CustomerChecker {
     check_.description(c.description);
     if (!c.tenant.empty()) check_.name("tenant", c.tenant);
     filters_ = check_filters(check_, c);
-    check_uses_of_rpki(check_, c, {});
+    check_uses_of_conditions(check_, c, {});
     check_.within("identity", [&] { check_identity(c.identity); });
     check_.within("vpn", [&] { check_vpn(c.vpn); });
     check_public_prefixes();

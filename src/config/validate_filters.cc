@@ -11,6 +11,7 @@ constexpr size_t kMaxTerms = 1024;
 constexpr size_t kMaxRules = 1024;
 constexpr size_t kMaxPrefixes = 50'000;
 constexpr size_t kMaxCommunities = 64;  // of each kind
+constexpr size_t kMaxTenants = 64;
 constexpr size_t kMaxPrepends = 16;
 constexpr size_t kMaxPatternLength = 1024;
 
@@ -45,6 +46,10 @@ void check_term(Checker& check, const Term& term, const std::set<std::string_vie
     check_ranges(check, term.match.prefixes);
     check_pattern(check, term.match.as_path);
     check_communities(check, "communities", term.match.communities);
+    check.each("tenants", term.match.tenants, kMaxTenants, [&](std::string_view tenant) {
+      if (tenant.ends_with('*')) tenant.remove_suffix(1);
+      if (!tenant.empty()) check.name("", tenant);
+    });
   });
   check.within("set", [&] {
     check.each("prepend", term.set.prepend, kMaxPrepends, [&](Asn asn) { check.asn("", asn); });
@@ -143,24 +148,36 @@ Filters check_filters(Checker& check, const Customer& customer) {
           check_named(check, "acls", customer.acls, [&](const Acl& acl) { check_rules(check, acl); })};
 }
 
-void check_uses_of_rpki(Checker& check, const Customer& customer, const std::set<const Policy*>& shared) {
-  std::set<std::string> matching;
+void check_uses_of_conditions(Checker& check, const Customer& customer,
+                              const std::set<const Policy*>& shared) {
+  std::set<std::string> by_rpki;
+  std::set<std::string> by_tenant;
   const auto note = [&](std::string_view prefix, const Policy& policy) {
-    if (std::ranges::any_of(policy.terms, [](const Term& term) { return term.match.rpki.has_value(); }))
-      matching.insert(std::string(prefix) + policy.name);
+    for (const Term& term : policy.terms) {
+      if (term.match.rpki) by_rpki.insert(std::string(prefix) + policy.name);
+      if (!term.match.tenants.empty()) by_tenant.insert(std::string(prefix) + policy.name);
+    }
   };
   for (const Policy& policy : customer.policies) note("", policy);
   for (const Policy* policy : shared) note(kSharedPrefix, *policy);
-  const auto refuse = [&](std::string_view key, const std::string& policy) {
-    check.require(!matching.contains(policy), key,
+  const auto refuse_rpki = [&](std::string_view key, const std::string& policy) {
+    check.require(!by_rpki.contains(policy), key,
                   "{} matches `rpki`, which only a neighbour's import policy can; add a community there, and "
                   "match that",
                   abridged(policy));
   };
-  refuse("vpn.import_policy", customer.vpn.import_policy);
-  refuse("vpn.export_policy", customer.vpn.export_policy);
-  check.each("neighbours", customer.neighbours, SIZE_MAX,
-             [&](const Neighbour& each) { refuse("export_policy", each.export_policy); });
+  const auto refuse_tenants = [&](std::string_view key, const std::string& policy) {
+    check.require(!by_tenant.contains(policy), key,
+                  "{} matches `tenants`, which only `vpn.import_policy` can", abridged(policy));
+  };
+  refuse_rpki("vpn.import_policy", customer.vpn.import_policy);
+  refuse_rpki("vpn.export_policy", customer.vpn.export_policy);
+  refuse_tenants("vpn.export_policy", customer.vpn.export_policy);
+  check.each("neighbours", customer.neighbours, SIZE_MAX, [&](const Neighbour& each) {
+    refuse_rpki("export_policy", each.export_policy);
+    refuse_tenants("import_policy", each.import_policy);
+    refuse_tenants("export_policy", each.export_policy);
+  });
 }
 
 }  // namespace perch::config

@@ -370,6 +370,7 @@ void Neighbours::mark_alive(Time now, const Interface& on, Neighbour& neighbour)
 // core router is asked first: its answer lets the one request to the neighbour count.
 void Neighbours::verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address) {
   const Neighbour* router = find(on, address);
+  liveness_changed_ |= router != nullptr && router->is_dead();  // BGP acts on the two together
   if (router == nullptr || !router->resolved) return;
   for (Neighbour& neighbour : tables_[on.index]) {
     if (neighbour.mac != router->mac || neighbour.is_dead()) continue;

@@ -16,8 +16,8 @@ std::vector<std::string> names_of(const Policy& policy, const Policy::Terms& mat
 }
 
 Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes,
-                    std::optional<config::Validity> validity = {}) {
-  return policy.decide(policy.narrow(prefix.family(), attributes, validity), prefix);
+                    std::optional<config::Validity> validity = {}, std::string_view tenant = {}) {
+  return policy.decide(policy.narrow(prefix.family(), attributes, validity, tenant), prefix);
 }
 
 ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protocol learned_by,
@@ -44,7 +44,7 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
   if (!has_peer(path.peer_id)) return {};
   const Policy& policy = state_->peer(path.peer_id).rules->policy;
-  return names_of(policy, match(policy, prefix, path.received, path.validity));
+  return names_of(policy, match(policy, prefix, path.received, path.validity, path.via.tenant_mark->tenant));
 }
 
 // In the order of Exporter::attributes().

@@ -35,7 +35,7 @@ Importer::Importer(TableState& table, const ImportRules& rules, Family family, S
   const NextHop next_hop = paths_[source].via.next_hop;
   if (next_hop.is_internet && is_drained(rules, table.known_pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
-  narrowed_ = rules.policy.narrow(family, attributes, validity);
+  narrowed_ = rules.policy.narrow(family, attributes, validity, paths_[source].via.tenant_mark->tenant);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 

@@ -6,9 +6,11 @@
 #include "base/random.h"
 #include "config/as_path_pattern.h"
 #include "config/cost.h"
+#include "config/route_targets.h"
 #include "routing/digest.h"
 #include "routing/interned.h"
 #include "routing/prefix_set.h"
+#include "routing/tenancy.h"
 
 namespace perch::routing {
 namespace {
@@ -138,9 +140,10 @@ Policy Policy::accept_all() {
 }
 
 Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
-                             std::optional<config::Validity> validity) const {
+                             std::optional<config::Validity> validity, std::string_view tenant) const {
   Terms narrowed;
   if (!compiled_) return narrowed;
+  if (tenant == TenantMark::kAnyTenant) tenant = {};
   std::optional<std::string> as_path;
   for (size_t term = 0; term < compiled_->conditions.size(); ++term) {
     const Conditions& conditions = compiled_->conditions[term];
@@ -151,6 +154,8 @@ Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
                  (!validity && compiled_->action(term) == Action::reject)))
       continue;
     if (!matches(compiled_->source.terms[term].match.communities, attributes)) continue;
+    const auto& tenants = compiled_->source.terms[term].match.tenants;
+    if (!tenants.empty() && !config::names_customer(tenants, tenant)) continue;
     if (conditions.as_path) {
       if (!as_path) as_path = to_string(attributes.as_path);
       if (!conditions.as_path->is_found_in(*as_path)) continue;

@@ -36,7 +36,8 @@ class Policy {
 
   // The terms that may match a route with these attributes.
   [[nodiscard]] Terms narrow(Family family, const Attributes& attributes,
-                             std::optional<config::Validity> validity = {}) const;
+                             std::optional<config::Validity> validity = {},
+                             std::string_view tenant = {}) const;
   [[nodiscard]] bool depends_on_prefix(const Terms& narrowed) const;
 
   // The terms that match, up to the one that decides.

@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from .checker import answers
 from .test_excuses import CUSTOMER, FAULT_AT, excuses
 
@@ -16,7 +14,6 @@ def convictions(flooding: str) -> list[object]:
     return list(answers.check_health_in_gaps(story, excuses(flood)))
 
 
-@pytest.mark.known_bug("BH2", "convicted")
 def test_a_customer_over_its_own_limit_leaves_the_site_healthy() -> None:
     assert not convictions(flooding=CUSTOMER.name), "convicted"
 

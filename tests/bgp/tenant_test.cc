@@ -89,6 +89,22 @@ TEST(Tenants, ArePartnersIfEachNamesTheOther) {
   EXPECT_FALSE(imports(customer("hub", {"bank", "florist-*"}), route));
 }
 
+TEST(Tenants, OnOneTargetAnnounceOnlyWhatTheImportPolicyGivesEach) {
+  config::Router service = customer("service", {"*"});
+  service.customer.vpn.import_policy = "whose";
+  service.customer.policies.push_back({"whose", {{.match = {.tenants = {"acme", "shop-*"}}}}});
+  EXPECT_TRUE(imports(service, route_of(customer("acme", {"*"}))));
+  EXPECT_TRUE(imports(service, route_of(customer("shop-7", {"*"}))));
+  EXPECT_FALSE(imports(service, route_of(customer("bank", {"*"}))));
+
+  routing::Attributes of_another_vendor = via_ases({65001});
+  of_another_vendor.add(target());
+  EXPECT_FALSE(imports(service, of_another_vendor));
+  service.customer.policies.back().terms[0].match.tenants = {""};
+  EXPECT_TRUE(imports(service, of_another_vendor));
+  EXPECT_FALSE(imports(service, route_of(customer("acme", {"*"}))));
+}
+
 TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesOnlyOthers) {
   const routing::Attributes route = route_of(customer("hub", {"bank", "shop-*"}));
   for (const char* name : {"bank", "shop-", "shop-12"})

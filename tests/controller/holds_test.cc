@@ -162,7 +162,7 @@ TEST_F(Holds, NoWriteThatEtcdMayLoseGivesABackupsTargetToAnotherExternalVpn) {
   accept(apply({of_tenant("chain", external(in_vpn("branch", "1:8")))}));
 }
 
-TEST_F(Holds, AnExternalVpnMayGrowAfterAPartnerHasLeftIt) {
+TEST_F(Holds, AnExternalVpnThatAPartnerHasLeftGrowsOnlyByThoseThatItHadNamed) {
   const auto naming = [](const char* partner, Json customer) {
     customer["vpn"]["shared_targets"] = {{{"target", "1:7"}, {"with", {partner}}}};
     return external(customer);
@@ -170,7 +170,20 @@ TEST_F(Holds, AnExternalVpnMayGrowAfterAPartnerHasLeftIt) {
   accept(apply({naming("bank", in_vpn("service", "1:7")), naming("service", in_vpn("bank", "1:7"))}));
   accept(call("DELETE", "/v1/customers/bank"));
   run_for(130s);
-  accept(apply({naming("florist", in_vpn("service", "1:7")), naming("service", in_vpn("florist", "1:7"))}));
+  expect_held(
+      apply({naming("florist", in_vpn("service", "1:7")), naming("service", in_vpn("florist", "1:7"))}),
+      "1:7 was customer bank's");
+  accept(apply({of_tenant("service", naming("bank", in_vpn("branch", "1:7")))}));
+}
+
+TEST_F(Holds, NorIsATargetThatHasPassedToAStrangerShownToOtherPesLater) {
+  accept(apply({in_vpn("bank", "1:7")}));
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(130s);
+  accept(apply({in_vpn("florist", "1:7")}));
+  Json site = get("/v1/config")["site"];
+  site["borders"]["peers"] = Json::parse(R"([{"address": "100.64.0.9", "vpns": "all"}])");
+  expect_held(call("POST", "/v1/apply", {{"site", site}}), "1:7 was customer bank's");
 }
 
 TEST_F(Holds, ABackupKeepsThem) {

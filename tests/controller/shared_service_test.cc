@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -68,10 +67,38 @@ TEST_F(SharedService, ThatAnEarlierReleaseStoredCanBeRestoredAndChanged) {
 }
 
 TEST_F(SharedService, IsRefusedIfItsPartnersComeByOneTarget) {
-  const KnownBug bug("KN43b", "nothing says whose a prefix is");
   Json customer = service();
   for (Json& shared : customer["vpn"]["shared_targets"]) shared["with"] = {"acme", "bank"};
   EXPECT_EQ(apply({customer}).status, 400) << "nothing says whose a prefix is";
+}
+
+Json of_tenant(const std::string& tenant, const std::string& prefix) {
+  return {{"match", {{"tenants", {tenant}}, {"prefixes", {prefix}}}}};
+}
+
+Json open_to_all(const Json& terms) {
+  Json customer = service(terms);
+  for (Json& shared : customer["vpn"]["shared_targets"]) shared["with"] = {"*"};
+  return customer;
+}
+
+TEST_F(SharedService, MayTakeAllByOneTargetIfItSaysWhichTenantHasWhichAddresses) {
+  const Json acme = of_tenant("acme", "10.11.0.0/16");
+  const Json bank = of_tenant("bank", "10.22.0.0/16");
+  EXPECT_THAT(apply({open_to_all({acme, banks})}).message(), HasSubstr("lets all partners of"));
+  EXPECT_THAT(apply({open_to_all({acme, of_tenant("bank", "10.11.5.0/24")})}).message(),
+              HasSubstr("lets both acme and bank announce 10.11.5.0/24"));
+  const Json no_partners{{"match", {{"tenants", {"service", ""}}}}};
+  EXPECT_EQ(apply({open_to_all({acme, bank, no_partners})}).status, 200);
+  run_for(1s);
+  EXPECT_EQ(get("/v1/status")["format"], 6) << "a host of 0.2.1 would overlook the condition";
+}
+
+TEST_F(SharedService, GoesOnTakingAPartnerThatIsRenamed) {
+  ASSERT_EQ(apply({open_to_all(Json::array({of_tenant("acme", "10.11.0.0/16")}))}).status, 200);
+  ASSERT_EQ(call("POST", "/v1/tenants/acme/rename", {{"to", "zenith"}}).status, 200);
+  EXPECT_EQ(get("/v1/customers/service")["config"]["policies"][0]["terms"][0]["match"]["tenants"][0],
+            "zenith");
 }
 
 }  // namespace

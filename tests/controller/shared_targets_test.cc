@@ -5,9 +5,9 @@
 #include "base/tagged_archive.h"
 #include "bgp/tenant_mark.h"
 #include "controller/store/records.h"
+#include "lone_site.h"
 #include "routing/import_rules.h"
 #include "security/token.h"
-#include "test_site.h"
 
 namespace perch::controller::test {
 namespace {
@@ -20,8 +20,11 @@ constexpr auto kTarget = "64500:7";
 // A customer without circuits that imports and exports `target`, and shares it with `with`.
 Json member(const std::string& name, const Names& with = {}, const std::string& target = kTarget) {
   Json vpn{{"import_targets", {target}}, {"export_targets", {target}}};
-  if (!with.empty()) vpn["shared_targets"] = Json::array({{{"target", target}, {"with", with}}});
-  return {{"name", name}, {"vpn", vpn}};
+  if (with.empty()) return {{"name", name}, {"vpn", vpn}};
+  vpn["shared_targets"] = Json::array({{{"target", target}, {"with", with}}});
+  vpn["import_policy"] = "equals";
+  const Json policies = Json::parse(R"([{"name": "equals", "terms": [{"match": {"tenants": ["*"]}}]}])");
+  return {{"name", name}, {"vpn", vpn}, {"policies", policies}};
 }
 
 Json outsider(const std::string& name) { return {{"name", name}}; }
@@ -40,6 +43,7 @@ bool imports_routes_of(const config::Customer& receiver, const config::Customer&
 class SharedTargets : public testing::Test, protected TestSite {
  protected:
   SharedTargets() {
+    remove_reflectors(*this);
     stage.on_assign = [this, check = stage.on_assign](const proto::Assign& order) {
       check(order);
       if (const auto config = load_tagged<config::Router>(bytes_of(order.config())))
@@ -743,6 +747,7 @@ TEST_F(HoldsAfterARestore, AreNotNeededForATargetThatAnIoNodeWhichIsCutOffMayKno
 
 TEST(HeldBackCustomer, IsNotToldWhomItWaitsFor) {
   TestSite site{{.admin_token = "admin"}};
+  remove_reflectors(site);
   ASSERT_EQ(site.apply({member("florist")}).status, 200);
   const Json backup = site.get("/v1/backup");
   ASSERT_EQ(site.call("DELETE", "/v1/customers/florist").status, 200);

@@ -250,8 +250,9 @@ TEST_F(RenamedTenant, KeepsItsCustomersAndItsPartners) {
 }
 
 TEST_F(RenamedTenant, IsRefusedIfAPartnersWildcardWouldMissIt) {
-  ASSERT_EQ(apply({naming("florist", slot("bank", "64500:7", 5001)), naming("b*", member("florist"))}).status,
-            200);
+  Json florist = naming("b*", member("florist"));
+  florist["vpn"]["extranet_targets"] = {"64500:7"};
+  ASSERT_EQ(apply({naming("florist", slot("bank", "64500:7", 5001)), florist}).status, 200);
   const Answer answer = rename("bank", "group");
   EXPECT_EQ(answer.status, 409);
   EXPECT_THAT(answer.message(), HasSubstr("florist does not name group"));

@@ -81,7 +81,9 @@ def sharing_targets(config):
     """Unless a test says otherwise, the customers to which it gives one target are meant to be one VPN."""
     vpn = config["vpn"]
     targets = dict.fromkeys(vpn.get("import_targets", []) + vpn.get("export_targets", []))
-    return config | {"vpn": {"shared_targets": [{"target": target, "with": ["*"]} for target in targets]} | vpn}
+    shared = vpn.get("shared_targets", [{"target": target, "with": ["*"]} for target in targets])
+    open_to_all = [each["target"] for each in shared if each["with"] == ["*"]]
+    return config | {"vpn": {"shared_targets": shared, "extranet_targets": open_to_all} | vpn}
 
 
 class Backbone:

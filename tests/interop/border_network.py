@@ -27,6 +27,15 @@ def site_peers(other):
     return [{"address": address, "role": "site", "border": border} for border, address in zip("ab", BORDERS[other])]
 
 
+def trusting_all(config: dict) -> dict:
+    """A customer that shares a target with every tenant takes any address from each, unless the test has a policy."""
+    own = config.get("vpn", {})
+    if "import_policy" in own or not any(each["with"] == ["*"] for each in own.get("shared_targets", [])):
+        return config
+    policy = {"name": "anybodys", "terms": [{"match": {"tenants": ["*"]}}]}
+    return config | {"vpn": own | {"import_policy": "anybodys"}, "policies": [*config.get("policies", []), policy]}
+
+
 class Network(Backbone):
     """`borders[site]` is that site's `borders` key, and `core` the gateway's machine."""
 
@@ -76,7 +85,7 @@ class Network(Backbone):
                 "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR]} | self.core_config
         return {"site": {"name": name, "number": list(POOLS).index(name) + 1, "asn": ASN, "core": core,
                          "borders": self.borders[name]} | self.site_config,
-                "customers": [each.config for each in self.customers if each.home == name]}
+                "customers": [trusting_all(each.config) for each in self.customers if each.home == name]}
 
     def apply(self, *names):
         for name in names or self.sites:

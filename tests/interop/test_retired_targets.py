@@ -55,7 +55,6 @@ def test_what_the_last_release_then_backs_up_can_be_restored(net: Network) -> No
             assert "customer shop created" in recover(net, backup)
 
 
-@pytest.mark.known_bug("KN111b", "it meets the florist's offices")
 @pytest.mark.parametrize("how", ["by_a_reflector_of_all_vpns", "through_a_partner", "control"])
 def test_a_restored_bank_meets_no_office_of_the_targets_next_user(net: Network, how: str) -> None:
     def config(target: int, partner: str) -> dict[str, Any]:

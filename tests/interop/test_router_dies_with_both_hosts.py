@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 DEAD, LIVE = "20.1.0.0/24", "20.2.0.0/24"
 
 
-@pytest.mark.known_bug("BH1", "the dead router's route is still there")
 @pytest.mark.parametrize("lost", [("owner", "shadow"), ("owner",)], ids=["both_hosts", "control"])
 def test_its_route_goes_within_seconds(world: World, lost: tuple[str, ...]) -> None:
     with closing(BehindBorders(world, addresses=GATEWAYS, hosts=4)) as net:

@@ -75,6 +75,8 @@ def test_strangers_with_one_target_exchange_no_route_until_they_name_each_other(
 
         share(branch_config, "florist")
         share(shop_config, "ba*")
+        shop_config["policies"].append({"name": "banks", "terms": [{"match": {"tenants": ["bank"]}}]})
+        shop_config["vpn"]["import_policy"] = "banks"
         net.apply()
         net.move_all()
         net.expect_prefixes(shop, BRANCH)

@@ -146,7 +146,10 @@ Problem Catalog::Change::locate(Problem problem) const {
 
 Problem Catalog::Plan::locate(const TargetConflict& conflict) const {
   const auto is_it = [&](const Change& change) { return &change.record->config == conflict.customer; };
-  return std::ranges::find_if(changes, is_it)->locate(conflict.problem);
+  const auto change = std::ranges::find_if(changes, is_it);
+  if (change != changes.end()) return change->locate(conflict.problem);
+  return {"site",
+          fmt::format("does not suit customer {}: {}", conflict.customer->name, conflict.problem.message)};
 }
 
 Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
@@ -173,6 +176,7 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (auto rejection = check_free(edit, with_names_of_holds(*plan, applied.record.renamings)))
     return *rejection;
   if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(*plan)) return *rejection;
+  if (auto rejection = edit.only_compares ? std::nullopt : check_format(*plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
   applied.record.lost_tokens = revoke_tokens(edit, *plan);
@@ -493,7 +497,13 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   // A backup or a rollback brings back what was once accepted, and that way must stay open.
-  if (const auto conflict = returns ? std::nullopt : vacated_.retired_targets().check(takers, target_users_))
+  if (shows_all_vpns(plan.site.get()) && !shows_all_vpns(cell_.site.get())) {
+    for (const auto& [customer, next] : givers_in(plan)) {
+      if (next != nullptr && !customer->config().vpn.external) takers.push_back({nullptr, next});
+    }
+  }
+  if (const auto conflict =
+          returns ? std::nullopt : vacated_.retired_targets().check(takers, plan.site.get()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
@@ -617,6 +627,7 @@ void Catalog::store(Change& change) {
   cell_.index_for(config.name)[config.name] = customer.id = change.id;
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
+  customer.format = format_needed(config);
   cell_.switches.set_customer(change.id, config);
   cell_.ledger.put(keys::customer(change.id), *change.record);
   if (prefers_anew) customer.record.left_preferred = false;

@@ -124,6 +124,7 @@ class Catalog {
   void choose_pairs(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_pairs_exist(const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_change_of_pairs(const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_format(const Plan& plan) const;
   // catalog_holds.cc
   struct Giver {
     const Customer* customer = nullptr;

@@ -99,6 +99,18 @@ std::optional<config::Problem> Catalog::check_pairs_exist(const Plan& plan) cons
   return std::nullopt;
 }
 
+// A node or a controller of an earlier release would refuse what it cannot hold.
+std::optional<Rejection> Catalog::check_format(const Plan& plan) const {
+  Format needed = plan.changes_site && plan.site ? format_needed(*plan.site) : kFormats.oldest;
+  for (const Change& change : plan.changes) needed = std::max(needed, format_needed(change.record->config));
+  if (needed == kFormats.oldest || needed <= format_of_config(cell_)) return std::nullopt;
+  const Result<> spoken = check_spoken_by_all(cell_, needed);
+  if (spoken) return std::nullopt;
+  return Rejection{
+      {"", "a setting can be used only once every node is upgraded, but " + spoken.error().message},
+      Rejection::Kind::conflict};
+}
+
 std::optional<Rejection> Catalog::check_change_of_pairs(const Plan& plan) const {
   const auto conflict = [](config::Problem problem) {
     return Rejection{std::move(problem), Rejection::Kind::conflict};

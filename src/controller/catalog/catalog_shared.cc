@@ -24,9 +24,10 @@ std::optional<config::Problem> Catalog::check_shared(const Plan& plan) const {
   return std::nullopt;
 }
 
-// A service that is stored or in a backup may stay as open as it is. Its policy may be one of the site's.
+// A service that is stored, in a backup or in the history may stay as open as it is. Its policy may be the
+// site's.
 std::optional<config::Problem> Catalog::check_services(const Edit& edit, const Plan& plan) const {
-  if (edit.document->backup) return std::nullopt;
+  if (edit.document->backup || edit.is_rollback) return std::nullopt;
   const auto check = [&](const Customer* before, const config::Customer& after) {
     auto problem = check_partners_prefixes(after, plan.site->shared);
     if (problem && before != nullptr && check_partners_prefixes(before->config(), cell_.site->shared))

@@ -13,12 +13,15 @@ constexpr size_t kMostCustomers = 10'000;
 
 // The targets that the edits bring to other vendors' PEs, and for whom.
 std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_uses(
-    std::span<const CustomerEdit> edits) {
+    std::span<const CustomerEdit> edits, bool are_all_external) {
+  const auto is_external = [&](const config::Customer* customer) {
+    return customer != nullptr && (are_all_external || customer->vpn.external);
+  };
   std::multimap<config::ExtendedCommunity, const config::Customer*> uses;
   for (const auto& [before, after] : edits) {
-    if (after == nullptr || !after->vpn.external) continue;
+    if (!is_external(after)) continue;
     std::vector<config::SharedTarget> earlier;
-    if (before != nullptr && before->vpn.external) earlier = config::targets_used_by(*before);
+    if (is_external(before)) earlier = config::targets_used_by(*before);
     for (const config::SharedTarget& use : config::targets_used_by(*after)) {
       if (!std::ranges::binary_search(earlier, use.target, {}, &config::SharedTarget::target))
         uses.emplace(use.target, after);
@@ -28,6 +31,14 @@ std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_u
 }
 
 }  // namespace
+
+bool shows_all_vpns(const config::Site* site) {
+  if (site == nullptr) return false;
+  const auto takes_all = [](const config::BorderPeer& peer) {
+    return peer.role == config::PeerRole::reflector && peer.vpns == config::Vpns::all;
+  };
+  return !site->reflectors.empty() || (site->borders && std::ranges::any_of(site->borders->peers, takes_all));
+}
 
 bool RetiredTargets::is_key(CustomerId key) { return (raw(key) ^ kKeyBit) <= raw(kMaxCustomerId); }
 
@@ -80,24 +91,20 @@ void RetiredTargets::rename(CustomerId key, const std::map<std::string, std::str
 }
 
 std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit> edits,
-                                                    const TargetUsers& present) const {
-  const auto uses = new_external_uses(edits);
+                                                    const config::Site* site) const {
+  const auto uses = new_external_uses(edits, shows_all_vpns(site));
   if (uses.empty()) return std::nullopt;
   for (const auto& [key, record] : records_) {
     for (const config::Tenure& tenure : record.retired_targets) {
       for (const config::SharedTarget& former : tenure.targets) {
-        const auto is_known = [&](const std::string& tenant) {
-          return tenant == tenure.tenant || config::names_customer(former.with, tenant);
-        };
         for (auto [use, end] = uses.equal_range(former.target); use != end; ++use) {
-          if (is_known(use->second->tenant_or_name())) continue;
-          if (present.is_used_by(former.target, is_known)) break;
-          return {
-              {use->second,
-               {"vpn.external",
-                fmt::format("{} was customer {}'s, which a restore can bring back, and other vendors' PEs "
-                            "know no tenants; give this VPN another target",
-                            config::to_string(former.target), record.customer)}}};
+          const std::string& tenant = use->second->tenant_or_name();
+          if (tenant == tenure.tenant || config::names_customer(former.with, tenant)) continue;
+          return {{use->second,
+                   {"vpn", fmt::format(
+                               "{} was customer {}'s, which a restore can bring back, and other vendors' PEs "
+                               "know no tenants; give this VPN another target",
+                               config::to_string(former.target), record.customer)}}};
         }
       }
     }

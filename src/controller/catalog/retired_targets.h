@@ -1,7 +1,7 @@
 #pragma once
 
 // The route targets that customers have given up, once their holds have ended. A restore can bring any of
-// them back, and other vendors' PEs know no tenants. So an `external` VPN is given none that was a
+// them back, and other vendors' PEs know no tenants. So a VPN that can reach them is given none that was a
 // stranger's. Then no write that etcd loses can have put a stranger's offices on a backup's target.
 
 #include "config/document.h"
@@ -10,6 +10,9 @@
 #include "controller/store/records.h"
 
 namespace perch::controller {
+
+// Whether the site's reflectors have the routes of every VPN, and so any may have offices on other PEs.
+bool shows_all_vpns(const config::Site* site);
 
 class RetiredTargets {
  public:
@@ -26,9 +29,9 @@ class RetiredTargets {
   void rename(const std::string& customer, const std::string& from, const std::string& to);
   void rename(const std::map<std::string, std::string>& tenants);
 
-  // A VPN that still has a customer of the former user's tenant, or of a partner of it, may grow.
+  // Only the former user's tenant, and those that it had named, may take one.
   [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
-                                                    const TargetUsers& present) const;
+                                                    const config::Site* site) const;
 
  private:
   void rename(CustomerId key, const std::map<std::string, std::string>& tenants);

@@ -121,13 +121,6 @@ void TargetUsers::remove(const config::Customer& customer) {
   }
 }
 
-bool TargetUsers::is_used_by(ExtendedCommunity target,
-                             const std::function<bool(const std::string& tenant)>& is_one) const {
-  const auto found = users_.find(target);
-  return found != users_.end() &&
-         std::ranges::any_of(found->second, [&](const auto& user) { return is_one(user.second.tenant); });
-}
-
 std::optional<std::string> TargetUsers::any_user_of(ExtendedCommunity target) const {
   const auto found = users_.find(target);
   return found == users_.end() ? std::nullopt : std::optional(found->second.begin()->first);

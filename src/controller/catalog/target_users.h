@@ -37,8 +37,6 @@ class TargetUsers {
            const std::vector<config::SharedTarget>& targets);
   void remove(const config::Customer& customer);
   [[nodiscard]] bool is_used(config::ExtendedCommunity target) const { return users_.contains(target); }
-  [[nodiscard]] bool is_used_by(config::ExtendedCommunity target,
-                                const std::function<bool(const std::string& tenant)>& is_one) const;
   [[nodiscard]] std::optional<std::string> any_user_of(config::ExtendedCommunity target) const;
 
   // Whether the edits, made together, leave two customers on one target without the consent of both. A

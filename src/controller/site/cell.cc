@@ -56,7 +56,8 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
   for (const auto& [id, record] : stored.customers) {
     const auto filled = std::make_shared<CustomerRecord>(record);
     if (site) config::fill_templates(filled->config, site->shared);
-    Customer& customer = customers[id] = {.id = id, .stored = filled};
+    Customer& customer =
+        customers[id] = {.id = id, .stored = filled, .format = format_needed(filled->config)};
     if (const auto found = stored.terms.find(id); found != stored.terms.end())
       customer.record = found->second;
     customer.active = std::max(customer.record.started, customer.record.proposed_over);

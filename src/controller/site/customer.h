@@ -17,6 +17,7 @@ struct Customer : ObservedState, PlannerState {
 
   // As decided, which is a few milliseconds ahead of etcd.
   std::shared_ptr<const CustomerRecord> stored;
+  Format format{};  // the oldest that holds `stored`
   TermRecord record;
   bool deleted = false;
 

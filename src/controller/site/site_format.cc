@@ -17,8 +17,14 @@ Formats common(Formats a, Formats b) { return {std::max(a.oldest, b.oldest), std
 
 }  // namespace
 
+Format format_of_config(const Cell& cell) {
+  Format format = cell.site ? format_needed(*cell.site) : kFormats.oldest;
+  for (const auto& [id, customer] : cell.customers) format = std::max(format, customer.format);
+  return format;
+}
+
 SiteFormat choose_format(const Cell& cell) {
-  SiteFormat site{.possible = {cell.site ? format_needed(*cell.site) : kFormats.oldest, kFormats.newest}};
+  SiteFormat site{.possible = {format_of_config(cell), kFormats.newest}};
   std::vector<Formats> spoken;
   for (const auto& [name, node] : cell.fleet.nodes()) {
     if (cell.fleet.gone(node.process())) continue;

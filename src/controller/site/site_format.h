@@ -12,6 +12,9 @@ namespace perch::controller {
 // those, the oldest, so that the way back stays open until the config needs a later one.
 SiteFormat choose_format(const Cell& cell);
 
+// The oldest that holds the config of the site and of its customers.
+Format format_of_config(const Cell& cell);
+
 // Fails, naming one, if any node or controller could not work with config that needs this format.
 Result<> check_spoken_by_all(const Cell& cell, Format format);
 

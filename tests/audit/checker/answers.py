@@ -13,9 +13,14 @@ PATH_SEARCH_S = 10  # docs/paths.md: a narrow path is found "within a few second
 SEAT_LINKS = [("gate", "owner"), ("gate", "shadow"), ("owner", "shadow"), ("standby", "owner"), ("standby", "shadow")]
 
 
-def check_health_in_gaps(story, _):
-    """No site is healthy while a customer has been losing packets for seconds."""
-    for window in packets.windows(story.lost):
+def is_over_its_own_limit(story, excuses, at):
+    faults = excuses.faults_at(at)
+    return bool(faults) and all(fault.get("flooding") == story.name and at < fault["healed"] + 0.2 for fault in faults)
+
+
+def check_health_in_gaps(story, excuses):
+    """No site is healthy while a customer has been losing packets for seconds, unless its own flood is the only fault."""
+    for window in packets.windows([each for each in story.lost if not is_over_its_own_limit(story, excuses, each.at)]):
         first, last = window[0].at, window[-1].at
         if looks := [look["at"] for look in story.record.diary["status"]
                      if look["verdict"] == "healthy" and first + NOTICING_S < look["start"] and look["at"] < last - ARRIVING_S]:
