@@ -624,9 +624,23 @@ paths:
     post:
       summary: Keeps the claim from lapsing
       description: >
-        409 once it has lapsed. Renew it before each step.
+        409 once it has lapsed. Renew it before each step. The site keeps the last `report` of each `run`, without the keys
+        that it does not know.
       x-role: operator
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {report: {$ref: "#/components/schemas/PatchReport"}}}}}
       responses: *claim
+  /v1/patches:
+    get:
+      summary: The reports of the last ten runs of `perch patch`, the latest first
+      description: >
+        A run that has not said how it ended is `killed` once it has been silent for 10 s, or another has begun.
+      x-role: operator
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [patches], properties: {patches: {type: array, items: {$ref: "#/components/schemas/PatchReport"}}}}}}
+        default: *error
 
   /v1/whoami:
     get:
@@ -841,6 +855,31 @@ components:
             required: [customer, effect, sessions_lost]
             properties: {customer: *text, effect: {enum: [is_down, lost_sessions, was_down, failed_over, lost_protection]},
                          sessions_lost: *count, outage_s: *number}
+    PatchReport:
+      type: object
+      properties:
+        outcome: {enum: [running, finished, racks_finished, window_ended, told_to_stop, failed, killed]}
+        reason: *text
+        run: {type: integer, description: "From 1. The lists and figures are of this run and the earlier ones"}
+        by: *text
+        began_unix_ms: *unix_ms
+        unix_ms: {type: integer, format: int64, description: When it last changed}
+        overran_s: *number
+        patched: *names
+        left: *names
+        out_of_service: *names
+        unchecked: *names
+        waves: *count
+        longest_wave_s: *number
+        customers: *count
+        moves: *count
+        worst_interruption_s: *number
+        worst_interrupted: *text
+        longest_pause_s: *number
+        longest_paused: *text
+        resets_by_routers: &resets {type: object, additionalProperties: *count, description: "By customer; beyond 50, under `(others)`"}
+        resets_by_operators: *resets
+        other_resets: *resets
     Claims:
       type: object
       required: [claims]

@@ -12,6 +12,7 @@ import { customersView } from "./views/customers.js";
 import { eventsView, incidentsView } from "./views/events.js";
 import { fleetView } from "./views/fleet.js";
 import { nodeView } from "./views/node.js";
+import { patchesView } from "./views/patches.js";
 import { siteView } from "./views/site.js";
 
 const COMMANDS = { drain, undrain, refill, clear, disable, enable };
@@ -41,6 +42,7 @@ function content(view) {
   if (site && !kind) return siteView(site);
   if (site && kind === "events") return eventsView(view, site);
   if (site && kind === "incidents") return incidentsView(view, site);
+  if (site && kind === "patches") return patchesView(site);
   if (site && kind === "node" && name) return nodeView(view, site, name);
   if (site && kind === "customer" && name) return customerView(view, site, name);
   return note("There is no such page among the sites that you have signed in to.");
@@ -67,7 +69,7 @@ function searchText({ path, arguments: { site, search = "", prefix = "" } }) {
 const operatorsPage = (view, user) => html`
   <header class="top">${brand}
     <form data-action="search" role="search"><input name="search" type="search" aria-label="Search"
-      placeholder="Customer, node, VNI or circuit address; or a customer and a prefix" value="${searchText(view)}"></form>
+      placeholder="Customer, node, circuit, VNI, AS, target or address; or a customer and a prefix" value="${searchText(view)}"></form>
     <a href="#/customers">Customers</a>${account(user)}
   </header>
   <nav class="sites">${sites.map((site) => html`<a href="${url("site", site.name)}" class="${view.path[1] === site.name && "current"}">

@@ -5,18 +5,20 @@ import { ago, duration, number, scaled, time, words } from "./format.js";
 import { html } from "./html.js";
 
 const TONES = {
-  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained", "bgp_up", "bfd_up"],
-  busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching", "cleared", "lost_protection"],
+  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained", "bgp_up", "bfd_up",
+         "finished", "racks_finished"],
+  busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching", "cleared", "lost_protection", "running"],
   warning: ["degraded", "unknown", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "etcd_other_cluster", "incompatible_build", "rpki_caches_lost", "no_rpki_data",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "switch_not_following", "not_in_flood_list",
             "evpn_session_down", "evpn_mac_conflict",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "tables_full", "sessions_down", "routes_refused", "shared_rack",
             "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes",
-            "bgp_failed", "disabled", "backbone_flapping", "router_flapping", "tunnel_refused", "left_drained", "fast_path_lost", "untested"],
+            "bgp_failed", "disabled", "backbone_flapping", "router_flapping", "tunnel_refused", "left_drained", "fast_path_lost", "untested",
+            "window_ended", "told_to_stop", "token_expiring"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
         "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm",
-        "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down", "is_down"],
+        "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down", "is_down", "failed", "killed"],
 };
 const MARKS = { good: "●", busy: "◐", warning: "▲", bad: "✕", plain: "○" };
 

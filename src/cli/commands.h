@@ -12,7 +12,12 @@ struct PatchArguments {
   size_t at_once = 1;
   size_t sites_at_once = 1;
   std::vector<std::string> roles;
+  std::vector<std::string> racks;
   std::vector<std::string> skipped;
+  double soak_s = 0;
+  std::optional<std::string> check;
+  std::optional<std::string> until;
+  double wave_time_s = 0;
   uint64_t allowed_resets = 0;
   std::string log = "perch-patch.log";
   bool resume = false;
@@ -21,6 +26,7 @@ struct PatchArguments {
   std::string version;  // as `perchd --version` prints it
 
   [[nodiscard]] bool by_rack() const { return unit == "rack"; }
+  [[nodiscard]] bool tries_out() const { return soak_s > 0 || check; }
 };
 
 // The command line. Each command reads only what it has options for.
@@ -135,8 +141,9 @@ void reinstate_token(const Arguments& arguments);
 void who_am_i(const Arguments& arguments);
 void audit(const Arguments& arguments);
 
-// operating/patch.cc
+// operating/patch.cc, patch_report.cc
 void patch(const Arguments& arguments);
+void patch_report(const Arguments& arguments);
 
 // operating/sessions.cc
 void clear(const Arguments& arguments);

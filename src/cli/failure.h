@@ -7,10 +7,11 @@
 namespace perch::cli {
 
 enum class Cause : uint8_t {
-  bad_input,        // exits 2; the others exit 1
+  bad_input,        // exits 2; the next three exit 1
   failed,           // the site answered, and the answer is no
   refused,          // no controller could answer, and nothing has changed
   outcome_unknown,  // a change may have been stored
+  stopped,          // in good order, with work left; exits 3
 };
 
 // Thrown to end a command. The message names the object, the cause and the next step.

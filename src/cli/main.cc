@@ -11,11 +11,13 @@ namespace {
 
 constexpr int kExitFailed = 1;
 constexpr int kExitBadInput = 2;
+constexpr int kExitStopped = 3;
 
 int report(const Failure& failure) {
-  constexpr std::array kLabels{"invalid", "failed", "refused", "outcome unknown"};
+  constexpr std::array kLabels{"invalid", "failed", "refused", "outcome unknown", "stopped"};
   std::fflush(stdout);
   fmt::print(stderr, "perch: {}: {}\n", kLabels.at(raw(failure.cause)), failure.message);
+  if (failure.cause == Cause::stopped) return kExitStopped;
   return failure.cause == Cause::bad_input ? kExitBadInput : kExitFailed;
 }
 

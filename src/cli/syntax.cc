@@ -52,7 +52,8 @@ class Syntax : public CommandLine {
     app_.fallthrough()->require_subcommand(1);
     app_.footer(
         "Example:\n  perch --config ams/admin.yaml status\n\n"
-        "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, and 2 on bad input.");
+        "Exits 0 on success, 1 if it failed, was refused or has an unknown outcome, 2 on bad input, and 3 "
+        "if a patch has stopped in good order with nodes left.");
   }
 
   void add_views() {
@@ -261,7 +262,7 @@ class Syntax : public CommandLine {
                          "patch --at-once 2 --run 'ssh {node} sudo upgrade-and-reboot'"));
     patching
         .add_option("--run", options.command,
-                    "For /bin/sh; it must restart {node}. Also {address}, {role} and {site}")
+                    "For /bin/sh; it must restart {node}. Also {address}, {role}, {rack} and {site}")
         ->required()
         ->type_name("COMMAND");
     patching
@@ -289,6 +290,24 @@ class Syntax : public CommandLine {
     patching.add_option("--only", options.roles, "Only nodes of these roles")
         ->delimiter(',')
         ->check(CLI::IsMember({"host", "io", "controller"}));
+    patching
+        .add_option("--rack", options.racks, "Only nodes of these racks; --resume without it does the rest")
+        ->delimiter(',')
+        ->type_name("RACK");
+    add_duration(patching, "--soak", options.soak_s, "After each wave, let it serve customers for this long");
+    patching
+        .add_option("--check", options.check,
+                    "For /bin/sh, after each wave and its soak; the patch stops unless it exits 0. It takes "
+                    "what --run does, and {nodes}")
+        ->type_name("COMMAND");
+    auto* until = patching
+                      .add_option("--until", options.until,
+                                  "Begin no wave that would end later: 05:00 (local), 05:00Z, 05:00+01:00, "
+                                  "2027-01-11T05:00 or +4h")
+                      ->type_name("TIME");
+    add_duration(patching, "--wave-time", options.wave_time_s,
+                 "The least to allow for a wave, without its soak; by default --timeout, until one is timed")
+        ->needs(until);
     patching.add_option("--skip", options.skipped, "Nodes to leave out")->delimiter(',')->type_name("NODE");
     patching.add_option("--allow-resets", options.allowed_resets,
                         "Session resets to put up with in each site, beside those that routers chose");
@@ -297,6 +316,13 @@ class Syntax : public CommandLine {
         ->capture_default_str();
     patching.add_flag("--resume", options.resume, "Go on from where it stopped");
     patching.add_flag("--dry-run", arguments_.dry_run, "Only list the steps");
+
+    auto& reporting = add("patch-report", patch_report,
+                          "How each site's latest patch went, also one that runs or was killed", "patch-report");
+    auto* all = reporting.add_flag("--all", arguments_.earlier, "The last ten runs, the latest first");
+    reporting.add_option("--log", arguments_.file, "Read an unfinished patch's log, and ask no site")
+        ->type_name("FILE")
+        ->excludes(all);
   }
 
   void add_operations() {

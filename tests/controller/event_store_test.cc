@@ -74,9 +74,28 @@ TEST(StoredEvents, OfSessionsTakeBoundedRoomAndPushOutNoneOfTheSites) {
     }
     last = leader.cell.events.last();
     const Stored stored = *decode_state(site.etcd.list(keys::kState));
-    EXPECT_LE(stored.events.size(), 313 + 128);
+    EXPECT_LE(stored.events.size(), 313 + 128 + 17);
     EXPECT_LT(stored.events.rbegin()->first - stored.events.begin()->first, 500);
   }
+}
+
+TEST(StoredEvents, OfNodesAndLeadersOutlastTheMovesOfALargePatch) {
+  TestSite site({.controllers = 1});
+  site.provision("acme", 1);
+  site.power_off("controller-0");
+  site.run_for(1s);
+  {
+    Keeper leader(site);
+    leader.cell.log({.kind = "fenced", .message = "host-9"});
+    for (size_t n = 0; n < 2 * Events::kKept; ++n) {
+      leader.cell.events.add(leader.cell.now(), {.kind = "moved", .customer = "acme-0"});
+      if (n % 1000 == 999) leader.commit();
+    }
+  }
+  site.start("controller-0");
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(site.get("/v1/events?kind=fenced")["events"].size(), 1);
+  EXPECT_EQ(site.get("/v1/events?kind=leading")["events"].size(), 2);
 }
 
 }  // namespace

@@ -120,18 +120,35 @@ def test_it_stops_at_a_failed_command_or_a_node_that_stays_away_and_can_be_resum
     backbone.assert_no_reset()
 
 
-@pytest.mark.parametrize("name", ["TERM", "KILL"])
-def test_a_patch_that_gets_a_signal_leaves_no_node_drained_in_silence(backbone, machines, name):
+def signal_patch(name):
+    """As a part of its command."""
+    return f'p=$$; until grep -qx perch /proc/$p/comm; do p=$(ps -o ppid= -p $p | tr -d " "); done; kill -{name} $p'
+
+
+def test_sigterm_has_a_patch_see_its_wave_back_into_service(backbone, machines):
     site = backbone.site
-    find_patch = "p=$$; until grep -qx perch /proc/$p/comm; do p=$(ps -o ppid= -p $p | tr -d \" \"); done"
-    status, output = patch(site, "--only host", f"{find_patch}; kill -{name} $p; {Machines.COMMAND}")
-    assert status != 0 and ("told to stop" in output and "other session resets" in output) == (name == "TERM"), output
+    status, output = patch(site, "--only host", f"{signal_patch('TERM')}; {Machines.COMMAND}")
+    assert status == 3 and "told to stop" in output and "patched: 1 (host-0)" in output, output
+    assert not [node for node in site.json("nodes")["nodes"] if "drain" in node]
+
+    assert patch(site, "--only host --resume")[0] == 0
+    assert machines.names() == site.names("host") and site.json("status")["verdict"] == "healthy"
+    backbone.assert_no_reset()
+
+
+def test_a_patch_that_is_killed_leaves_a_report_and_no_node_drained_in_silence(backbone, machines):
+    site = backbone.site
+    assert patch(site, "--only host", f"{signal_patch('KILL')}; {Machines.COMMAND}")[0] != 0
     problems = eventually(lambda: [each for each in json.loads(site.perch("status --json", check=False))["problems"]
                                    if each["kind"] == "left_drained"] or False)
     assert problems[0]["nodes"] == ["host-0"]
+    for source in ("", "--log perch-patch.log"):
+        (report,) = site.json(f"patch-report {source}")["patches"]
+        assert (report["outcome"], report["out_of_service"], report["left"]) == ("killed", ["host-0"], site.names("host"))
 
     assert patch(site, "--only host --resume")[0] == 0
     assert site.json("status")["verdict"] == "healthy"
+    assert [each["outcome"] for each in site.json("patch-report --all")["patches"]] == ["finished", "killed"]
     backbone.assert_no_reset()
 
 

@@ -66,6 +66,42 @@ def test_five_racks_are_patched_in_five_waves_through_the_loss_of_another(backbo
     backbone.assert_no_reset()
 
 
+def test_two_nights_with_a_trial_rack_a_window_that_ends_and_a_check_that_fails(backbone, machines):
+    site, folder = backbone.site, backbone.world.folder
+    racks = {node["name"]: node["rack"] for node in site.json("nodes")["nodes"]}
+    (folder / "check").write_text('#!/bin/sh\nperch --config site/admin.yaml --json nodes >"seen-$1"\ntest ! -e broken\n')
+    (folder / "check").chmod(0o755)
+
+    def run(options, exits):
+        status, output = patch(site, f"--by rack --check './check {{rack}}' {options}")
+        assert status == exits and not any("drain" in node for node in site.json("nodes")["nodes"]), output
+        (report,) = site.json("patch-report")["patches"]
+        assert sorted(report["patched"]) == sorted(machines.names())
+        assert sorted(report["patched"] + report["left"]) == sorted(site.addresses)
+        return report
+
+    trial = run(f"--rack {racks['host-4']} --soak 2s --until +1h", 0)
+    assert trial["outcome"] == "racks_finished" and sorted(machines.names()) == ["host-4", "io-4"]
+    seen = json.loads((folder / f"seen-{racks['host-4']}").read_text())["nodes"]
+    assert next(node["owners"] for node in seen if node["name"] == "host-4") > 0, "an empty host proves nothing"
+
+    # The allowance fits into the window once, and no longer after a soak.
+    first_night = run("--resume --soak 10s --wave-time 10m --until +619s", 3)
+    assert (first_night["outcome"], first_night["waves"], first_night["overran_s"]) == ("window_ended", 2, 0)
+
+    (folder / "broken").touch()
+    failed = run("--resume --until +1h", 1)
+    assert (failed["outcome"], failed["waves"]) == ("failed", 3) and "exited with 1" in failed["reason"]
+    assert run("--resume", 1)["patched"] == failed["patched"], "the check is repeated first"
+
+    (folder / "broken").unlink()
+    last = run("--resume --until +1h", 0)
+    assert (last["outcome"], last["run"], last["waves"], last["other_resets"]) == ("finished", 5, RACKS, {})
+    assert last["worst_interruption_s"] > 0 and last["worst_interrupted"]
+    assert len(site.json("patch-report --all")["patches"]) == 5, "the reports outlive their leader"
+    backbone.assert_no_reset()
+
+
 def test_a_site_that_could_not_lose_another_rack_is_left_alone(world):
     with closing(Backbone(world, Bird, hosts=4, io_nodes=4, racks=2)) as backbone:
         backbone.add_customer("near")

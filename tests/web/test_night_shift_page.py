@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from browser import open_page
 from running_site import ROOT, eventually, running_fleet
+from perch_program import Perch
 
 CUSTOMER = "/v1/customers/branch-0"
 
@@ -47,6 +48,22 @@ def agree(page, button, title):
 
 def plots(page, pattern, selector):
     eventually(lambda: any(re.match(pattern, text) for text in page.texts(f"{selector} .plot span")))
+
+
+def test_the_report_of_a_patch_that_failed_is_shown(page, site, fleet, tmp_path):
+    perch = Perch(fleet.file)
+    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 7", exits=1)
+    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 8", "--resume", exits=1)
+    try:
+        page.go(f"/site/{site.name}")
+        page.sees("the command for host-0 exited with 8", "#patch")
+        page.sees("Out of service: host-0", "#patch")
+        page.picture("patch")
+        page.go(f"/site/{site.name}/patches")
+        page.sees("exited with 7", ".patch")
+    finally:
+        perch("undrain", "host-0")
+        perch("refill", "host-0")
 
 
 def test_a_peer_is_cleared_disabled_and_enabled_and_its_past_is_shown(page, site):

@@ -46,6 +46,7 @@ REQUESTS = [
     ("POST", "/v1/fence", {"nodes": ["host-0"]}, 409),
     ("POST", "/v1/patch/mine", {"note": "a test"}, 200),
     ("POST", "/v1/patch/mine/renew", None, 200),
+    ("POST", "/v1/patch/mine/renew", {"report": {"outcome": "running", "run": 1, "left": ["host-0"]}}, 200),
     ("POST", "/v1/patch/mine/commands", {"nodes": ["host-0"]}, 200),
     ("GET", "/v1/status", None, 200),
     ("DELETE", "/v1/patch/mine", None, 200),

@@ -6,6 +6,7 @@ import { absence, age, badge, customerLink, eventTable, figures, moveTable, node
          toneOf, untestedList, url, verdictOf } from "../parts.js";
 import { plot } from "../plot.js";
 import { latestIncident } from "./events.js";
+import { latestPatch } from "./patches.js";
 
 const BRISKLY = { interval: 400 };
 const MOVES_SHOWN = 4;
@@ -81,7 +82,7 @@ const controllers = (nodes) => html`<ul class="plain-list">${nodes.filter((node)
 
 export function siteView(site) {
   const nodes = nodesOf(site);
-  return html`${health(site)}${latestIncident(site)}
+  return html`${health(site)}${latestIncident(site)}${latestPatch(site)}
     <div class="columns">
       ${panel("Drains and moves", feed(site, "/v1/moves", BRISKLY), (moves) => activity(site, moves))}
       ${panel("Traffic", nodes, () => plot("pps", { Forwarded: nodes.samples }))}
@@ -92,5 +93,5 @@ export function siteView(site) {
       ${panel("Controllers", nodes, (data) => controllers(data.nodes))}
     </div>
     ${panel("Events", feed(site, `/v1/events?limit=${EVENTS_SHOWN}`, { interval: 2000 }), (data) => [eventTable(site, data.events), html`
-      <nav class="pager"><a href="${url("site", site.name, "incidents")}">Incidents</a><a href="${url("site", site.name, "events")}">All events →</a></nav>`])}`;
+      <nav class="pager"><a href="${url("site", site.name, "patches")}">Patches</a><a href="${url("site", site.name, "incidents")}">Incidents</a><a href="${url("site", site.name, "events")}">All events →</a></nav>`])}`;
 }

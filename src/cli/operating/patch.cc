@@ -18,6 +18,7 @@
 #include "cli/operating/promises.h"
 #include "cli/operating/shell.h"
 #include "cli/operating/site_claim.h"
+#include "cli/operating/window.h"
 #include "cli/output.h"
 #include "cli/seeing/interrupt.h"
 
@@ -28,6 +29,31 @@ using Stage = PatchLog::Stage;
 
 // From the end of a command that has asked for a reboot until the shutdown has stopped perchd.
 constexpr Duration kRebootTakesHold = 10s;
+
+// A wave may take this many times as long as the longest so far.
+constexpr double kWaveMargin = 1.25;
+
+// In good order. `outcome` is the report's.
+[[noreturn]] void stop(const char* outcome, std::string reason) {
+  throw Failure{.cause = Cause::stopped, .message = std::move(reason), .code = outcome};
+}
+
+void note_end(PatchReport& report, const Failure& failure) {
+  report.outcome = failure.cause == Cause::stopped ? failure.code : "failed";
+  report.reason = failure.message;
+}
+
+void list_nodes(PatchReport& report, const Site& site, const PatchLog& log) {
+  report.patched = report.left = report.out_of_service = {};
+  for (const auto* nodes : {&site.nodes, &site.later}) {
+    for (const Json& node : *nodes) {
+      const std::string name = node.at("name");
+      const Stage stage = log.find(site.name(), name).stage;
+      (stage == Stage::done ? report.patched : report.left).push_back(name);
+      if (stage != Stage::done && stage != Stage::untouched) report.out_of_service.push_back(name);
+    }
+  }
+}
 
 std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, " ")); }
 
@@ -46,6 +72,12 @@ struct Tally {
   std::atomic<Duration> spent{};      // on those done in this run
   std::atomic<bool> stopped = false;  // what has stopped one site may be wrong with the patch itself
   Interrupt interrupt;
+  std::optional<WallClock::time_point> until;
+  std::atomic<double> longest_wave_s = 0;  // for a site that has timed none of its own
+
+  [[nodiscard]] double window_left_s() const {
+    return until ? to_seconds(*until - WallClock::now()) : std::numeric_limits<double>::infinity();
+  }
 
   [[nodiscard]] std::string time_left() const {
     if (done == done_before) return "";
@@ -73,7 +105,10 @@ class SitePatch {
         tally_(tally),
         claim_(client_, log.id(), where_we_run()),
         report_(report),
-        promises_(client_, options_.allowed_resets, report) {}
+        promises_(client_, options_.allowed_resets, report) {
+    const uint64_t moves = count_moves();
+    report_.moves_before = moves - std::min(moves, report_.moves);
+  }
 
   SitePatch(const SitePatch&) = delete;
 
@@ -85,20 +120,47 @@ class SitePatch {
   void run() {
     try {
       patch_site();
-    } catch (const Failure&) {
-      if (!report_.site.empty()) log_.record(report_);
-      if (!report_.site.empty()) add_moves_so_far();
+    } catch (const Failure& failure) {
+      note_end(report_, failure);
+      close_report();
       throw;
     }
+    close_report();
   }
 
  private:
-  void add_moves_so_far() {
+  // What it is doing, which decides what may stop it.
+  enum class Phase : uint8_t {
+    before_commands,  // a signal, or too little time for the rest of a wave
+    restarting,       // nothing: the nodes are seen back into service
+    trying_out,       // a signal
+    leaving,          // a signal, or the window's end
+  };
+
+  void close_report() {
+    report_.overran_s = has_taken_nodes_ ? std::max(-tally_.window_left_s(), 0.0) : 0;
     try {
-      report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before;
+      promises_.look_back();
+      update_moves();
     } catch (const Failure& failure) {
-      fmt::print(stderr, "{}: its moves are not counted: {}\n", site_.name(), failure.message);
+      fmt::print(stderr, "{}: its report may lack the last moments: {}\n", site_.name(), failure.message);
     }
+    try {
+      publish_report();
+    } catch (const Failure& failure) {
+      fmt::print(stderr, "{}: its report is not stored: {}\n", site_.name(), failure.message);
+    }
+  }
+
+  void note_report() {
+    list_nodes(report_, site_, log_);
+    claim_.set_report(brief_report_json(report_));
+    log_.record(report_);
+  }
+
+  void publish_report() {
+    note_report();
+    claim_.renew();
   }
 
   void patch_site() {
@@ -108,19 +170,28 @@ class SitePatch {
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
     }
-    const std::optional<PatchReport> earlier = log_.find_report(site_.name());
-    report_ = earlier ? *earlier : PatchReport{.site = site_.name(), .moves_before = count_moves()};
-    wait_for_earlier_commands();
-    options_.by_rack() ? patch_by_rack() : patch_by_role();
+    report_.outcome = "running";
+    publish_report();
+    try {
+      wait_for_earlier_commands();
+      try_out();
+      options_.by_rack() ? patch_by_rack() : patch_by_role();
+    } catch (const Failure& failure) {
+      if (failure.cause == Cause::stopped && has_taken_nodes_) refill_while_there_is_time();
+      throw;
+    }
     const auto is_done = [&](const Json& node) { return entry(node.at("name")).stage == Stage::done; };
-    if (!std::ranges::all_of(site_.nodes, is_done)) return;  // another site has stopped
-    refill();
-    report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before;
-    log_.record(report_);
+    if (!std::ranges::all_of(site_.nodes, is_done)) stop("failed", "another site has stopped");
+    phase_ = Phase::trying_out;
+    wait_until_all_is_well();
+    refill(site_.nodes);
+    wait_until_all_is_well();
+    report_.outcome = std::ranges::all_of(site_.later, is_done) ? "finished" : "racks_finished";
     claim_.finish();
   }
 
   uint64_t count_moves() { return client_.get("/v1/moves").value("moves", uint64_t{0}); }
+  void update_moves() { report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before; }
 
   void patch_by_role() {
     for (const char* role : {"host", "io", "controller"}) patch(waiting(role, true));
@@ -147,6 +218,9 @@ class SitePatch {
     for (Names& wave : waves) {
       std::erase_if(wave, [&](const std::string& node) { return entry(node).stage == Stage::done; });
       for (const std::string& node : wave) promises_.tolerate_failure_of(node);
+    }
+    for (const Json& node : site_.later) {
+      if (entry(node.at("name")).stage == Stage::untouched) promises_.tolerate_failure_of(node.at("name"));
     }
     for (Names& wave : waves) {
       const auto away = std::ranges::stable_partition(wave, [&](const auto& node) { return !is_away(node); });
@@ -277,48 +351,161 @@ class SitePatch {
   // The leader prepares the drain of `next` meanwhile.
   void patch(const Names& nodes, const Names& next = {}) {
     if (nodes.empty()) return;
-    stop_if_told();
-    claim_.renew();
-    Names to_run;
-    for (const std::string& node : nodes) {
-      if (entry(node).stage == Stage::untouched)
-        record(node, {Stage::taken, "", client_.get(node_path(node)).contains("drain")});
-      if (entry(node).stage == Stage::taken) to_run.push_back(node);
-    }
-    if (!to_run.empty()) {
-      std::vector<Json> before;
-      // A command may return before its node does, so a restart shows only as the end of a known process.
-      // A node that is down is about to come back from some earlier restart, as after a failed command.
-      // Until its command is announced, anybody may undrain it.
-      while (before.empty() || !std::ranges::all_of(before, is_ready_for_command)) {
-        for (const std::string& node : to_run) {
-          wait_until(node + " to be up, so that its command can be run",
-                     [&] { return is_up(client_.get(node_path(node))); });
-        }
-        const Names to_drain = drainable(site_, to_run);
-        if (!to_drain.empty()) drain(to_drain, drainable(site_, next));
-        if (to_drain != to_run) wait_for_other_controllers(to_run);
-        stop_if_told();
-        claim_.announce_commands(to_run);
-        before.clear();
-        for (const std::string& node : to_run) before.push_back(client_.get(node_path(node)));
-      }
-      run_commands(to_run, before);
-    }
+    const Progress stopwatch(0);
+    Names to_run = nodes;
+    std::erase_if(to_run, [&](const auto& node) { return entry(node).stage == Stage::command_succeeded; });
+    const bool is_whole = std::ranges::none_of(nodes, [&](const auto& node) { return is_away(node); });
+    const std::vector<Json> before = to_run.empty() ? std::vector<Json>() : take(to_run, next);
+    phase_ = Phase::restarting;
+    has_taken_nodes_ = true;
+    report_.longest_drain_s = std::max(report_.longest_drain_s, to_seconds(stopwatch.elapsed()));
+    if (!to_run.empty()) run_commands(to_run, before);
     if (drainable(site_, nodes) != nodes) wait_for_pending_reboots(nodes);
     for (const std::string& node : nodes) wait_for_return(node);
-    claim_.renew();
-    // The leader knows whose each drain is by now, and ends only the patch's.
-    if (const Names drained = drainable(site_, nodes); !drained.empty())
-      client_.post("/v1/undrain", Json{{"nodes", drained}, {"for_patch", true}}.dump());
+    undrain(nodes);
     ++report_.waves;
+    if (options_.tries_out()) report_.unchecked.insert(report_.unchecked.end(), nodes.begin(), nodes.end());
     log_.record(report_);
     for (const std::string& node : nodes) {
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
       if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
     }
+    // What is left of an earlier run's wave says nothing of a whole one.
+    if (is_whole) note_wave_time(to_seconds(stopwatch.elapsed()));
+    note_report();
+    try_out();
+    if (is_whole) note_wave_time(to_seconds(stopwatch.elapsed()) - options_.soak_s);
     tally_.spent = tally_.stopwatch.elapsed();
+  }
+
+  // Makes them ready for their commands, and returns how they are then. If it is stopped, it gives back those
+  // that were in service.
+  std::vector<Json> take(const Names& nodes, const Names& next) {
+    stop_if_told();
+    require_time_for(nodes);
+    Names from_service;
+    for (const std::string& name : nodes) {
+      if (entry(name).stage != Stage::untouched) continue;
+      const Json node = client_.get(node_path(name));
+      record(name, {Stage::taken, "", node.contains("drain")});
+      if (!is_left_drained(node)) from_service.push_back(name);
+    }
+    publish_report();
+    try {
+      return prepare_for_commands(nodes, next);
+    } catch (const Failure& failure) {
+      if (failure.cause != Cause::stopped) throw;
+      has_taken_nodes_ = true;
+      undrain(from_service);
+      for (const std::string& node : from_service) record(node, {});
+      throw;
+    }
+  }
+
+  // A command may return before its node does, so a restart shows only as the end of a known process. A node
+  // that is down is about to come back from some earlier restart, as after a failed command. Until its command
+  // is announced, anybody may undrain it.
+  std::vector<Json> prepare_for_commands(const Names& nodes, const Names& next) {
+    std::vector<Json> before;
+    while (before.empty() || !std::ranges::all_of(before, is_ready_for_command)) {
+      for (const std::string& node : nodes) {
+        wait_until(node + " to be up, so that its command can be run",
+                   [&] { return is_up(client_.get(node_path(node))); });
+      }
+      const Names to_drain = drainable(site_, nodes);
+      if (!to_drain.empty()) drain(to_drain, drainable(site_, next));
+      if (to_drain != nodes) wait_for_other_controllers(nodes);
+      stop_if_told();
+      phase_ = Phase::restarting;
+      claim_.announce_commands(nodes);
+      before.clear();
+      for (const std::string& node : nodes) before.push_back(client_.get(node_path(node)));
+    }
+    return before;
+  }
+
+  // The leader knows whose each drain is by now, and ends only the patch's.
+  void undrain(const Names& nodes) {
+    claim_.renew();
+    if (const Names drained = drainable(site_, nodes); !drained.empty())
+      client_.post("/v1/undrain", Json{{"nodes", drained}, {"for_patch", true}}.dump());
+  }
+
+  // ---- The window
+
+  void note_wave_time(double took_s) {
+    report_.longest_wave_s = std::max(report_.longest_wave_s, took_s);
+    tally_.longest_wave_s = std::max(tally_.longest_wave_s.load(), took_s);
+  }
+
+  void require_time_for(const Names& nodes) const {
+    const double timed_s = report_.longest_wave_s > 0 ? report_.longest_wave_s : tally_.longest_wave_s.load();
+    // Unless it is tried out, a wave ends with its hosts empty, and to refill them takes what a drain does.
+    double needed_s = kWaveMargin * timed_s + (options_.tries_out() ? 0 : report_.longest_drain_s);
+    if (drainable(site_, nodes) != nodes) needed_s += to_seconds(kRebootTakesHold);
+    const bool is_guess = timed_s == 0 && options_.wave_time_s == 0;
+    needed_s = std::max(needed_s, is_guess ? arguments_.timeout_s : options_.wave_time_s) + options_.soak_s;
+    if (const double left_s = tally_.window_left_s(); needed_s > left_s) {
+      stop("window_ended",
+           fmt::format("the wave of {} may take {}, and the window has {} left{}", listed(nodes),
+                       format_duration(needed_s), format_duration(left_s),
+                       is_guess ? "; no wave has been timed yet, so say with --wave-time if one takes less" : ""));
+    }
+  }
+
+  // The nodes' customers have moved, so the hosts get their shares back. The leader goes on with that alone.
+  void refill_while_there_is_time() {
+    phase_ = Phase::leaving;
+    try {
+      refill(site_.nodes);
+    } catch (const Failure& failure) {
+      if (failure.cause != Cause::stopped) throw;
+    }
+  }
+
+  // ---- The soak and the check
+
+  // Those of the last wave, which an earlier run may have patched. An empty host would prove nothing.
+  void try_out() {
+    std::vector<Json> nodes;
+    Names names;
+    for (const auto* known : {&site_.nodes, &site_.later}) {
+      for (const Json& node : *known) {
+        const std::string name = node.at("name");
+        if (!has(report_.unchecked, name) || entry(name).stage != Stage::done) continue;
+        nodes.push_back(node);
+        names.push_back(name);
+      }
+    }
+    if (options_.tries_out() && !nodes.empty()) {
+      phase_ = Phase::trying_out;
+      publish_report();
+      wait_until_all_is_well();
+      refill(nodes);
+      if (options_.soak_s > 0) watch_for(options_.soak_s, "letting " + listed(names) + " soak");
+      wait_until_all_is_well();
+      if (options_.check) run_checks(nodes, names);
+    }
+    report_.unchecked.clear();
+    phase_ = Phase::before_commands;
+    promises_.note_outages();
+    update_moves();
+    publish_report();
+  }
+
+  // Once for the wave, or once for each node if that makes a difference to the command.
+  void run_checks(const std::vector<Json>& nodes, const Names& names) {
+    std::map<std::string, Names> commands;
+    for (const Json& node : nodes)
+      commands[filled_in(*options_.check, placeholders_of(site_, node, names))].push_back(node.at("name"));
+    for (const auto& [text, checked] : commands) {
+      ShellCommand command(text);
+      wait_until("the check of " + listed(checked), [&] { return command.exit_status().has_value(); });
+      if (command.exit_status() == 0) continue;
+      stop_if_told();  // Ctrl-C reaches the command too
+      give_up(Cause::failed, "the check of {} exited with {}", listed(checked), *command.exit_status());
+    }
   }
 
   // ---- The steps
@@ -368,11 +555,7 @@ class SitePatch {
     std::deque<ShellCommand> commands;
     for (const Json& node : before) {
       promises_.excuse(node.at("name"));
-      commands.emplace_back(options_.command,
-                            std::map<std::string, std::string>{{"node", node.at("name")},
-                                                               {"address", node.at("address")},
-                                                               {"role", node.at("role")},
-                                                               {"site", site_.name()}});
+      commands.emplace_back(filled_in(options_.command, placeholders_of(site_, node, nodes)));
       record(node.at("name"), {Stage::taken, text_at(node, "incarnation"), entry(node.at("name")).was_drained,
                                commands.back().id()});
     }
@@ -412,11 +595,7 @@ class SitePatch {
   // A controller that is back soon after its command may have been restarted by an upgrade of its packages,
   // with the reboot yet to come. Were the next one taken meanwhile, the site would lose its majority.
   void wait_for_pending_reboots(const Names& nodes) {
-    Progress progress(to_seconds(kRebootTakesHold), tally_.stopwatch);
-    progress.wait([&] {
-      watch(progress, "allowing for a reboot of " + listed(nodes));
-      return false;
-    });
+    watch_for(to_seconds(kRebootTakesHold), "allowing for a reboot of " + listed(nodes));
   }
 
   void wait_for_return(const std::string& name) {
@@ -445,17 +624,16 @@ class SitePatch {
 
   // Each drain has filled the hosts that were patched before it, so little is left to move but to the last
   // ones.
-  void refill() {
-    wait_until_all_is_well();
+  void refill(const std::vector<Json>& nodes) {
     Names hosts;
-    for (const Json& node : site_.nodes) {
-      if (node.at("role") == "host" && !client_.get(node_path(text_at(node, "name"))).contains("drain"))
-        hosts.push_back(node.at("name"));
+    for (const Json& node : nodes) {
+      if (node.at("role") != "host") continue;
+      const Json present = client_.get(node_path(text_at(node, "name")));
+      if (is_up(present) && !present.contains("drain")) hosts.push_back(node.at("name"));
     }
     Progress progress(arguments_.timeout_s, tally_.stopwatch);
     if (!hosts.empty())
       refill_hosts(client_, progress, hosts, [&] { watch(progress, "refilling the hosts"); });
-    wait_until_all_is_well();
   }
 
   // ---- Waiting
@@ -479,17 +657,29 @@ class SitePatch {
     if (!in_time) give_up(Cause::failed, "waited {} s in vain for {}", arguments_.timeout_s, what);
   }
 
+  void watch_for(double seconds, const std::string& step) {
+    Progress progress(seconds, tally_.stopwatch);
+    progress.wait([&] {
+      watch(progress, step);
+      return false;
+    });
+  }
+
   void watch(Progress& progress, const std::string& step) {
     progress.show(tally_.done, tally_.total, fmt::format("{}: {}{}", site_.name(), step, tally_.time_left()));
     stop_if_told();
     claim_.renew_now_and_then();
     promises_.check_now_and_then();
-    log_.record(report_);
+    note_report();
   }
 
-  // As for any other failure, commands that are running are seen out.
   void stop_if_told() const {
-    if (tally_.interrupt.raised()) give_up(Cause::failed, "told to stop by a signal");
+    if (phase_ == Phase::restarting) return;
+    if (tally_.interrupt.raised()) stop("told_to_stop", "told to stop by a signal");
+    if (phase_ == Phase::trying_out) return;
+    const double rest_of_wave_s = std::max(report_.longest_wave_s - report_.longest_drain_s, 0.0) + options_.soak_s;
+    if (tally_.window_left_s() <= (phase_ == Phase::leaving ? 0 : rest_of_wave_s))
+      stop("window_ended", "the window has too little time left for a wave to be restarted");
   }
 
   void record(const std::string& node, const PatchLog::Entry& entry) {
@@ -505,6 +695,8 @@ class SitePatch {
   SiteClaim claim_;
   PatchReport& report_;
   Promises promises_;
+  Phase phase_ = Phase::before_commands;
+  bool has_taken_nodes_ = false;  // in this run
   bool has_earlier_command_ = false;
 };
 
@@ -517,83 +709,113 @@ void forget_nodes_of_other_builds(const Site& site, PatchLog& log) {
   }
 }
 
-// A line for each site that has stopped.
-std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
-                        std::vector<PatchReport>& reports) {
-  std::atomic<size_t> next = 0;
-  const auto work = [&]() -> std::string {
-    for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
-      try {
-        SitePatch(arguments, sites[i], log, tally, reports[i]).run();
-      } catch (const Failure& failure) {
-        tally.stopped = true;
-        return fmt::format("{}: {}\n", sites[i].name(), failure.message);
-      } catch (...) {
-        tally.stopped = true;
-        throw;
-      }
-    }
-    return "";
-  };
-  std::vector<std::future<std::string>> workers;
-  while (workers.size() < std::min(arguments.patch.sites_at_once, sites.size()))
-    workers.push_back(std::async(std::launch::async, work));
-  std::string troubles;
-  for (auto& worker : workers) troubles += worker.get();
-  return troubles;
+// As it stands before this run has done anything.
+PatchReport first_report(const Site& site, const PatchLog& log) {
+  PatchReport report = log.find_report(site.name()).value_or(PatchReport{.site = site.name()});
+  if (report.run++ == 0) report.began_unix_ms = WallClock::now().time_since_epoch() / 1ms;
+  report.outcome = "not_begun";
+  report.reason = "another site has stopped";
+  report.overran_s = 0;
+  list_nodes(report, site, log);
+  return report;
 }
 
-// Of the sites that were begun.
+void patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
+                 std::vector<PatchReport>& reports) {
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
+      try {
+        reports[i].reason.clear();
+        SitePatch(arguments, sites[i], log, tally, reports[i]).run();
+      } catch (const Failure& failure) {
+        note_end(reports[i], failure);
+      } catch (const std::exception& error) {
+        note_end(reports[i], {.message = error.what()});
+      }
+      if (reports[i].outcome == "failed") tally.stopped = true;
+    }
+  };
+  std::vector<std::future<void>> workers;
+  while (workers.size() < std::min(arguments.patch.sites_at_once, sites.size()))
+    workers.push_back(std::async(std::launch::async, work));
+  for (auto& worker : workers) worker.get();
+}
+
+bool is_finished(const PatchReport& report) { return report.outcome == "finished"; }
+
 void print_reports(const Arguments& arguments, const std::vector<PatchReport>& reports, const Tally& tally) {
   Json list = Json::array();
   for (const PatchReport& report : reports) {
-    if (report.site.empty()) continue;
     list.push_back(report_json(report));
-    if (!arguments.json) fmt::print("{}", report_text(report));
+    if (!arguments.json) fmt::print("{}", report_text(list.back()));
   }
-  std::fflush(stdout);  // before any error
   if (!arguments.json) return;
   print_json({{"patched", tally.done.load()},
-              {"finished", !tally.stopped},
+              {"finished", std::ranges::all_of(reports, is_finished)},
               {"took_s", to_seconds(tally.stopwatch.elapsed())},
               {"sites", list}});
+}
+
+void fail_if_stopped(const std::vector<PatchReport>& reports, const PatchLog& log, const Tally& tally) {
+  std::string troubles;
+  bool has_nodes_out = false;
+  for (const PatchReport& report : reports) {
+    if (!report.reason.empty() && report.outcome != "not_begun")
+      troubles += fmt::format("{}: {}\n", report.site, report.reason);
+    has_nodes_out |= !report.out_of_service.empty();
+  }
+  if (troubles.empty()) return;
+  if (!log.has_touched_a_node()) log.remove();
+  give_up(tally.stopped || has_nodes_out ? Cause::failed : Cause::stopped,
+          "{}Stopped with {} of {} nodes patched. {}{}", troubles, tally.done.load(), tally.total,
+          has_nodes_out ? "What is drained stays so. " : "",
+          log.has_touched_a_node() ? "To go on, repeat the command with --resume." : "Nothing was touched.");
+}
+
+void close_log(const Arguments& arguments, const std::vector<PatchReport>& reports, PatchLog& log) {
+  std::set<std::string> names;
+  for (const PatchReport& report : reports) names.insert(report.site);
+  const auto other = log.unfinished_site_beside(names);
+  if (!other) return log.remove();
+  for (const std::string& name : names) log.forget(name);
+  fmt::print(stderr, "{} is kept, as the patch of {} is unfinished\n", arguments.patch.log, *other);
 }
 
 }  // namespace
 
 void patch(const Arguments& arguments) {
+  const PatchArguments& options = arguments.patch;
+  const auto until =
+      options.until ? std::optional(parse_end_of_window(*options.until, WallClock::now())) : std::nullopt;
   std::vector<Site> sites = survey(arguments);
-  if (arguments.dry_run) return list_steps(arguments, sites);
+  if (until) {
+    fmt::print(stderr, "the window ends at {}, in {}\n", format_local_time(*until),
+               format_duration(to_seconds(*until - WallClock::now())));
+  }
+  if (arguments.dry_run) return list_steps(arguments, sites, until ? format_local_time(*until) : "");
 
-  PatchLog log(arguments.patch.log, arguments.patch.resume);
-  Tally tally;
-  std::set<std::string> names;
+  PatchLog log(options.log, options.resume);
+  Tally tally{.until = until};
+  std::vector<PatchReport> reports;
   for (const Site& site : sites) {
-    names.insert(site.name());
     tally.total += site.nodes.size();
     forget_nodes_of_other_builds(site, log);
     for (const Json& node : site.nodes)
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
+    reports.push_back(first_report(site, log));
+    tally.longest_wave_s = std::max(tally.longest_wave_s.load(), reports.back().longest_wave_s);
   }
   tally.done_before = tally.done;
-  std::vector<PatchReport> reports(sites.size());
-  if (const std::string troubles = patch_sites(arguments, sites, log, tally, reports); !troubles.empty()) {
-    log.empty() ? log.remove() : print_reports(arguments, reports, tally);
-    give_up(Cause::failed, "{}Stopped with {} of {} nodes patched. {}", troubles, tally.done.load(),
-            tally.total,
-            log.empty() ? "Nothing was touched."
-                        : "What is drained stays so. To go on, repeat the command with --resume.");
-  }
-  if (const auto other = log.unfinished_site_beside(names)) {
-    for (const std::string& name : names) log.forget(name);
-    fmt::print(stderr, "{} is kept, as the patch of {} is unfinished\n", arguments.patch.log, *other);
-  } else {
-    log.remove();
-  }
+  patch_sites(arguments, sites, log, tally, reports);
   print_reports(arguments, reports, tally);
+  fail_if_stopped(reports, log, tally);
+  const bool has_racks_left = !std::ranges::all_of(reports, is_finished);
+  if (!has_racks_left) close_log(arguments, reports, log);
   if (arguments.json) return;
-  fmt::print("all {} nodes are patched ({})\n", tally.done.load(),
-             format_duration(to_seconds(tally.stopwatch.elapsed())));
+  fmt::print("all {} nodes {}are patched ({}){}\n", tally.done.load(), has_racks_left ? "of these racks " : "",
+             format_duration(to_seconds(tally.stopwatch.elapsed())),
+             has_racks_left ? "; for the others, repeat the command with --resume, and another --rack or none" : "");
 }
 
 }  // namespace perch::cli

@@ -20,10 +20,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(PatchLog::Stage, {{PatchLog::Stage::untouched, "unt
                                                {PatchLog::Stage::command_succeeded, "command_succeeded"},
                                                {PatchLog::Stage::done, "done"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchLog::Entry, stage, incarnation, was_drained)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchReport, site, waves, moves_before, longest_pause_s, longest_paused,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PatchReport, site, outcome, reason, run, began_unix_ms, overran_s, patched, left, out_of_service, unchecked, waves, longest_wave_s, longest_drain_s, customers, moves, moves_before, longest_pause_s, longest_paused, longest_outage_s, longest_out,
                                    resets_by_routers, resets_by_operators, other_resets)
 
-PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stream_(nullptr, std::fclose) {
+PatchLog::PatchLog(std::string file, bool resume) : PatchLog(std::move(file)) {
   if (std::filesystem::exists(file_) != resume) {
     give_up(Cause::bad_input, "{} {}", file_,
             resume ? "does not exist, so there is nothing to resume"
@@ -33,15 +33,34 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
   if (!stream_) give_up(Cause::bad_input, "{}: {}", file_, std::strerror(errno));
   if (flock(fileno(stream_.get()), LOCK_EX | LOCK_NB) != 0)
     give_up(Cause::failed, "{} is in use by another patch", file_);
+  if (const size_t cut = read(); cut != 0)
+    std::filesystem::resize_file(file_, std::filesystem::file_size(file_) - cut);
+  if (resume) return;
+  nonce_ = fmt::format("-{:08x}", std::random_device()());
+  append(nlohmann::json{{"nonce", nonce_}}.dump());
+  sync_folder_of(file_);
+}
 
+std::vector<PatchReport> PatchLog::reports_in(const std::string& file) {
+  PatchLog log(file);
+  log.stream_.reset(std::fopen(file.c_str(), "re"));
+  if (!log.stream_) give_up(Cause::bad_input, "{}: {}", file, std::strerror(errno));
+  const bool is_abandoned = flock(fileno(log.stream_.get()), LOCK_SH | LOCK_NB) == 0;
+  log.read();
+  std::vector<PatchReport> reports;
+  for (auto& [site, report] : log.reports_) {
+    if (is_abandoned && report.outcome == "running") report.outcome = "killed";
+    reports.push_back(report);
+  }
+  return reports;
+}
+
+size_t PatchLog::read() {
   std::ifstream lines(file_);
   // Only its opening tells a part of the first line from somebody else's file.
   std::string_view opening = R"({"nonce":"-)";
   for (std::string line; std::getline(lines, line); opening = "{") {
-    if (lines.eof() && line.starts_with(opening.substr(0, line.size()))) {  // a write was cut short
-      std::filesystem::resize_file(file_, std::filesystem::file_size(file_) - line.size());
-      break;
-    }
+    if (lines.eof() && line.starts_with(opening.substr(0, line.size()))) return line.size();
     try {
       const auto json = nlohmann::json::parse(line);
       if (json.contains("nonce")) {
@@ -62,10 +81,7 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
       give_up(Cause::bad_input, "{} has a line that `perch patch` did not write: {:?}", file_, line);
     }
   }
-  if (resume) return;
-  nonce_ = fmt::format("-{:08x}", std::random_device()());
-  append(nlohmann::json{{"nonce", nonce_}}.dump());
-  sync_folder_of(file_);
+  return 0;
 }
 
 PatchLog::Entry PatchLog::find(const std::string& site, const std::string& node) const {
@@ -96,7 +112,7 @@ void PatchLog::record(const PatchReport& report) {
   // To a `perch` that knows of no reports, this is the entry of a node that needs nothing more.
   nlohmann::json json = Entry{.stage = Stage::done};
   json.update({{"site", report.site}, {"node", ""}, {"report", report}});
-  append(json.dump());
+  append(json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void PatchLog::forget(const std::string& site) {
@@ -116,9 +132,18 @@ bool PatchLog::awaits_restart(const std::string& site) const {
 std::optional<std::string> PatchLog::unfinished_site_beside(const std::set<std::string>& sites) const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [place, entry] : entries_) {
-    if (entry.stage != Stage::done && !sites.contains(place.first)) return place.first;
+    if (entry.stage == Stage::untouched || sites.contains(place.first)) continue;
+    // The last release notes no outcome.
+    const auto report = reports_.find(place.first);
+    const std::string outcome = report == reports_.end() ? "" : report->second.outcome;
+    if (entry.stage != Stage::done || (!outcome.empty() && outcome != "finished")) return place.first;
   }
   return std::nullopt;
+}
+
+bool PatchLog::has_touched_a_node() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(entries_, [](const auto& each) { return each.second.stage != Stage::untouched; });
 }
 
 void PatchLog::append(const std::string& line) {

@@ -28,6 +28,9 @@ class PatchLog {
   // Throws a Failure if the file exists without `resume`, or the other way round, or if another patch has it.
   PatchLog(std::string file, bool resume);
 
+  // Of a patch that may be running, or may have been killed.
+  static std::vector<PatchReport> reports_in(const std::string& file);
+
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
 
@@ -40,16 +43,19 @@ class PatchLog {
   // Whether a command has succeeded in the site, and its node has not been seen to return.
   [[nodiscard]] bool awaits_restart(const std::string& site) const;
 
-  // Another site than these, in which a node has been taken and is not done.
+  // Another site than these, in which a node has been taken, and whose patch is not finished.
   [[nodiscard]] std::optional<std::string> unfinished_site_beside(const std::set<std::string>& sites) const;
 
   // The same only for patches that the log's lock keeps apart, so --resume can take over a dead one's claims.
   [[nodiscard]] std::string id() const;
 
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool has_touched_a_node() const;
   void remove() const;
 
  private:
+  explicit PatchLog(std::string file) : file_(std::move(file)), stream_(nullptr, std::fclose) {}
+
+  size_t read();  // returns the size of a last line that was cut short
   void append(const std::string& line);
 
   std::string file_;

@@ -15,6 +15,11 @@ namespace {
 
 constexpr size_t kControllersToSpareOne = 3;
 
+bool is_in_rack(const Site& site, const Json& node, const std::string& rack) {
+  const std::string own = node.value("rack", "");
+  return !own.empty() && (rack == own || rack == site.name() + "/" + own);
+}
+
 // The racks take turns: a customer mostly moves within its rack, and would otherwise go to a host that is
 // next. The leader goes last, so that the lead changes once. What an earlier patch has left drained goes
 // first, as the site may have no more to spare.
@@ -32,7 +37,11 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
       site.left_out.push_back(name);
       continue;
     }
-    site.nodes.push_back(node);
+    const bool is_chosen = options.racks.empty() || std::ranges::any_of(options.racks, [&](const auto& rack) {
+                             return is_in_rack(site, node, rack);
+                           });
+    (is_chosen ? site.nodes : site.later).push_back(node);
+    if (!is_chosen) site.left_out.push_back(name);
   }
   const auto is_controller = [](const Json& node) { return node.at("role") == "controller"; };
   if (std::ranges::any_of(site.nodes, is_controller) &&
@@ -75,7 +84,36 @@ std::string require_compatible_build(Site& site, const std::string& version) {
   return parts.str(1);
 }
 
+void require_nodes_in(const std::string& rack, const std::vector<Site>& sites) {
+  std::set<std::string> racks;
+  for (const Site& site : sites) {
+    for (const auto* nodes : {&site.nodes, &site.later}) {
+      for (const Json& node : *nodes) {
+        if (is_in_rack(site, node, rack)) return;
+        racks.insert(text_at(node, "rack"));
+      }
+    }
+  }
+  give_up(Cause::bad_input, "--rack: no node that is to be patched is in a rack {:?}; they are in {}", rack,
+          fmt::join(racks, ", "));
+}
+
+void require_runnable(std::string_view option, const std::string& pattern, const std::vector<Site>& sites) {
+  std::string command;
+  for (const Site& site : sites) {
+    for (const Json& node : site.nodes)
+      command = filled_in(pattern, placeholders_of(site, node, {text_at(node, "name")}));
+  }
+  cli::require_runnable(option, command);
+}
+
 }  // namespace
+
+Placeholders placeholders_of(const Site& site, const Json& node, const Names& wave) {
+  return {{"node", {node.value("name", "")}}, {"address", {node.value("address", "")}},
+          {"role", {node.value("role", "")}}, {"rack", {node.value("rack", "")}},
+          {"site", {site.name()}},            {"nodes", wave}};
+}
 
 std::vector<Site> survey(const Arguments& arguments) {
   const auto contexts = chosen_sites(arguments.api);
@@ -99,6 +137,13 @@ std::vector<Site> survey(const Arguments& arguments) {
               fmt::join(found_in, ", "), name, found_in.front());
     }
   }
+  for (const std::string& rack : arguments.patch.racks) require_nodes_in(rack, sites);
+  if (std::ranges::any_of(sites, [](const Site& site) { return !site.nodes.empty(); })) {
+    require_runnable("--run", arguments.patch.command, sites);
+    if (arguments.patch.check) require_runnable("--check", *arguments.patch.check, sites);
+  } else if (!arguments.patch.resume) {
+    give_up(Cause::bad_input, "--only and --skip leave no node to patch");
+  }
   for (Site& site : sites) {
     if (!arguments.patch.version.empty())
       site.build = require_compatible_build(site, arguments.patch.version);
@@ -106,7 +151,7 @@ std::vector<Site> survey(const Arguments& arguments) {
   return sites;
 }
 
-void list_steps(const Arguments& arguments, std::vector<Site>& sites) {
+void list_steps(const Arguments& arguments, std::vector<Site>& sites, const std::string& until) {
   Json steps = Json::array();
   for (Site& site : sites) {
     std::map<std::string, size_t> wave_of;
@@ -128,7 +173,7 @@ void list_steps(const Arguments& arguments, std::vector<Site>& sites) {
       if (arguments.patch.by_rack()) steps.back()["wave"] = wave_of[node.at("name")];
     }
   }
-  if (arguments.json) return print_json({{"steps", steps}});
+  if (arguments.json) return print_json({{"steps", steps}, {"until", until.empty() ? Json() : Json(until)}});
   Table({{"SITE", "site"}, {"NODE", "node"}, {"ROLE", "role"}, {"RACK", "rack"}, {"STATE", "state"}})
       .print(steps);
 }

@@ -42,6 +42,24 @@ void Promises::check_now_and_then() {
   if (!checked_at_ || Clock::now() >= *checked_at_ + kCheckInterval) check();
 }
 
+void Promises::note_outages() {
+  const Json answer = client_.get("/v1/incidents");
+  for (const Json& incident : answer.value("incidents", Json::array())) {
+    if (from_seconds(incident.at("age_s")) > Clock::now() - began_at_) continue;
+    for (const Json& victim : incident.at("customers")) {
+      if (victim.value("outage_s", 0.0) <= report_.longest_outage_s) continue;
+      report_.longest_outage_s = victim.at("outage_s");
+      report_.longest_out = victim.at("customer");
+    }
+  }
+}
+
+void Promises::look_back() {
+  Doubts ignored;
+  if (checked_at_) check_customers(ignored);
+  note_outages();
+}
+
 // A failover is over between two looks, but the node that caused it is still there to see.
 void Promises::check_nodes(Doubts& doubts) {
   const Json answer = client_.get("/v1/nodes");

@@ -34,6 +34,12 @@ class Promises {
   // The same, but not more often than the figures change.
   void check_now_and_then();
 
+  // Takes into the report what faults have cost since the patch began to watch.
+  void note_outages();
+
+  // Brings the report up to date, and judges nothing.
+  void look_back();
+
  private:
   using Clock = std::chrono::steady_clock;
   using Doubts = std::map<std::string, Duration>;  // and how long each may last
@@ -53,6 +59,7 @@ class Promises {
   std::map<uint64_t, double> pauses_s_;  // by the id of each customer that has been seen served
   std::map<std::string, Clock::time_point> doubted_since_;
   std::optional<Clock::time_point> checked_at_;
+  Clock::time_point began_at_ = Clock::now();
 };
 
 }  // namespace perch::cli

@@ -33,12 +33,12 @@ void check_that_it_is_down(Client& client, const std::string& name, const Argume
 }
 
 void start_and_wait(Client& client, const Arguments& arguments,
-                    const std::map<std::string, std::string>& values) {
-  ShellCommand command(arguments.command, values);
+                    const Placeholders& values) {
+  ShellCommand command(filled_in(arguments.command, values));
   Progress progress(arguments.timeout_s);
   if (!progress.wait([&] { return command.exit_status().has_value(); }) || command.exit_status() != 0)
     give_up(Cause::failed, "the command did not succeed; it is safe to try again");
-  const std::string& name = values.at("node");
+  const std::string& name = values.at("node").front();
   if (!progress.wait([&] { return client.get(node_path(name)).at("voting").get<bool>(); }))
     give_up(Cause::failed, "{} does not vote yet; its log says why", name);
 }
@@ -71,7 +71,7 @@ void replace_controller(const Arguments& arguments) {
         "{}: copy it to /etc/perch on {}, and run there: perchd controller --config /etc/perch/node.yaml\n",
         (folder / name).string(), address);
   } else {
-    start_and_wait(client, arguments, {{"node", name}, {"address", address}});
+    start_and_wait(client, arguments, {{"node", {name}}, {"address", {address}}});
     fmt::print("{} votes, at {}\n", name, address);
   }
   fmt::print(

@@ -5,11 +5,14 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <regex>
 #include <sstream>
+#include <thread>
 #include <vector>
 
 #include <absl/strings/str_replace.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -20,21 +23,6 @@ namespace perch::cli {
 namespace {
 
 constexpr int kSignalled = 128;
-
-// A node chooses its own name, and quoting cannot help where the operator has put {node} inside quotes.
-std::string filled_in(const std::string& pattern, const std::map<std::string, std::string>& values) {
-  const auto plain = [](unsigned char c) {
-    return std::isalnum(c) || c == '.' || c == '-' || c == '_' || c == ':';
-  };
-  std::vector<std::pair<std::string, std::string>> replacements;
-  for (const auto& [key, value] : values) {
-    replacements.emplace_back("{" + key + "}", value);
-    if (pattern.find(replacements.back().first) == std::string::npos) continue;
-    if (value.starts_with('-') || !std::ranges::all_of(value, plain))
-      give_up(Cause::failed, "the {} {:?} is not safe to put in a command", key, value);
-  }
-  return absl::StrReplaceAll(pattern, replacements);
-}
 
 // Process ids are used again, but not within one tick of one boot. proc(5) has the fields.
 std::string id_of(pid_t pid) {
@@ -50,10 +38,45 @@ std::string id_of(pid_t pid) {
   return fmt::format("{} {} {}", pid, field, boot);
 }
 
+bool succeeds(const std::string& command) {
+  ShellCommand shell(command);
+  while (!shell.exit_status()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  return shell.exit_status() == 0;
+}
+
 }  // namespace
 
-ShellCommand::ShellCommand(const std::string& pattern, const std::map<std::string, std::string>& values) {
-  std::array<std::string, 3> words{"/bin/sh", "-c", filled_in(pattern, values)};
+// A node chooses its own name, and quoting cannot help where the operator has put {node} inside quotes.
+std::string filled_in(const std::string& pattern, const Placeholders& values) {
+  const auto plain = [](unsigned char c) {
+    return std::isalnum(c) || c == '.' || c == '-' || c == '_' || c == ':';
+  };
+  std::vector<std::pair<std::string, std::string>> replacements;
+  for (const auto& [key, words] : values) {
+    replacements.emplace_back("{" + key + "}", fmt::to_string(fmt::join(words, " ")));
+    if (pattern.find(replacements.back().first) == std::string::npos) continue;
+    for (const std::string& word : words) {
+      if (word.starts_with('-') || !std::ranges::all_of(word, plain))
+        give_up(Cause::failed, "the {} {:?} is not safe to put in a command", key, word);
+    }
+  }
+  return absl::StrReplaceAll(pattern, replacements);
+}
+
+void require_runnable(std::string_view option, const std::string& command) {
+  if (command.find_first_not_of(" \t\n") == std::string::npos) give_up(Cause::bad_input, "{} is empty", option);
+  // Some shells overlook -n in a string, so it is also a function that nothing calls.
+  if (!succeeds("set -n\nunused() {\n" + command + "\n\n}")) give_up(Cause::bad_input, "{}: /bin/sh cannot parse it", option);
+  std::smatch first;
+  if (!std::regex_search(command, first, std::regex(R"(^\s*([\w./][\w./-]*)(?!\s*\()([\s;&|]|$))"))) return;
+  const std::string program = first[1];
+  const bool is_path = program.find('/') != std::string::npos;
+  if (!succeeds(fmt::format(fmt::runtime(is_path ? "test -f {0} -a -x {0}" : "command -v {} >/dev/null"), program)))
+    give_up(Cause::bad_input, "{}: {} is no program that can be run here", option, program);
+}
+
+ShellCommand::ShellCommand(const std::string& command) {
+  std::array<std::string, 3> words{"/bin/sh", "-c", command};
   const std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data(), nullptr};
 
   posix_spawn_file_actions_t files;

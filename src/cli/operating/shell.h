@@ -3,17 +3,24 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <sys/types.h>
 
 namespace perch::cli {
 
+// Each {key} becomes its words. Throws a Failure if a word could mean anything to the shell.
+using Placeholders = std::map<std::string, std::vector<std::string>>;
+std::string filled_in(const std::string& pattern, const Placeholders& values);
+
+// Throws a Failure if the shell could not parse it, or would not find its first program. Runs none of it.
+void require_runnable(std::string_view option, const std::string& command);
+
 // An operator's command, under /bin/sh, with all its output on stderr. It is never killed: half an upgrade is
 // worse than a slow one.
 class ShellCommand {
  public:
-  // Each {key} becomes its value. Throws a Failure if a value could mean anything to the shell.
-  ShellCommand(const std::string& pattern, const std::map<std::string, std::string>& values);
+  explicit ShellCommand(const std::string& command);
 
   // Once it has ended, as a shell would give it.
   std::optional<int> exit_status();

@@ -23,7 +23,7 @@ SiteClaim::~SiteClaim() {
 }
 
 void SiteClaim::renew() {
-  client_.ask(path_ + "/renew", Json::object());
+  client_.ask(path_ + "/renew", report_.is_null() ? Json::object() : Json{{"report", report_}});
   renewed_at_ = std::chrono::steady_clock::now();
 }
 

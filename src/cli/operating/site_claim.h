@@ -16,6 +16,9 @@ class SiteClaim {
   void renew();
   void renew_now_and_then();
 
+  // For the site to keep. It goes with the next renewal.
+  void set_report(Json report) { report_ = std::move(report); }
+
   // From now on it does not lapse until these nodes have restarted. Throws a Failure if it has lapsed
   // already.
   void announce_commands(const std::vector<std::string>& nodes);
@@ -29,6 +32,7 @@ class SiteClaim {
  private:
   Client& client_;
   std::string path_;
+  Json report_;
   bool is_kept_ = false;
   bool is_finished_ = false;
   std::chrono::steady_clock::time_point renewed_at_ = std::chrono::steady_clock::now();

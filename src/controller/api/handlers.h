@@ -77,6 +77,7 @@ Answer claim_patch(const Call& call);
 Answer renew_patch(const Call& call);
 Answer announce_commands(const Call& call);
 Answer end_patch(const Call& call);
+Answer list_patches(const Call& call);
 
 Answer get_ticket(const Call& call);
 Answer list_tokens(const Call& call);

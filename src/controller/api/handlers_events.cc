@@ -83,6 +83,11 @@ std::vector<Row> select(const LeaderState& leader, const Selection& selection) {
            (selection.node.empty() || names_node(event, selection.node));
   };
   std::vector<Row> rows;
+  // A follower is told of the gap instead.
+  for (const Event& event : events.of_site()) {
+    if (follows || event.sequence >= events.recent().front().sequence) break;
+    if (is_wanted(event)) rows.push_back({&event});
+  }
   const auto first = std::ranges::upper_bound(events.recent(), after, {}, &Event::sequence);
   for (const Event& event : std::ranges::subrange(first, events.recent().end())) {
     if (is_wanted(event)) rows.push_back({&event});

@@ -71,9 +71,11 @@ void PatchClaim::release(const std::string& node) {
 }
 
 // The claim of a patch that has died may never lapse. One that lives renews it every 3 s.
+bool PatchClaim::is_at_work() const { return holder_ && cell_.now() < heard_at_ + kLapse / 3; }
+
 std::set<std::string> PatchClaim::left_drained() const {
   std::set<std::string> nodes;
-  if (holder_ && cell_.now() < heard_at_ + kLapse / 3) return nodes;
+  if (is_at_work()) return nodes;
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     if (node.record.drain == DrainMark::for_patch && !node.is_solo()) nodes.insert(name);
   }

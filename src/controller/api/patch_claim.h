@@ -35,6 +35,9 @@ class PatchClaim {
 
   void tick(Tokens& tokens);
 
+  // Whether there is a holder, and it has been heard lately.
+  [[nodiscard]] bool is_at_work() const;
+
   // The nodes that a patch has drained, if none is at work to bring them back.
   [[nodiscard]] std::set<std::string> left_drained() const;
 

@@ -60,6 +60,7 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/refill", refill, Needs::commit, Access::operations},
     Route{"GET", "/v1/drains", list_drains, Needs::settled, Access::operations, Reports::of_site},
     Route{"POST", "/v1/fence", fence, Needs::commit, Access::operations},
+    Route{"GET", "/v1/patches", list_patches, Needs::settled},
     Route{"POST", "/v1/patch/*", claim_patch, Needs::commit, Access::operations},
     Route{"POST", "/v1/patch/*/renew", renew_patch, Needs::barrier, Access::operations},
     Route{"POST", "/v1/patch/*/commands", announce_commands, Needs::commit, Access::operations},

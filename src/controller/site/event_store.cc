@@ -18,6 +18,7 @@ void redate(EventSegment& segment, Time now, int64_t unix_ms) {
   segment.written_at += shift;
   segment.dropped_until += shift;
   for (Event& event : segment.events) event.at += shift;
+  for (Event& event : segment.of_no_customer) event.at += shift;
   for (SessionEvent& each : segment.of_sessions) each.event.at += shift;
   if (segment.incident) segment.incident->shift(shift);
 }
@@ -50,6 +51,9 @@ EventStore::EventStore(Cell& cell, const Options& options, const Stored& stored)
   for (const Event& event : past.events) recall_promotion(cell, event);
   for (const Event& event : unrecorded) cell.incidents.replay(event);
   load_sessions(past);
+  std::ranges::sort(of_no_customer_, {}, [](const Slot& slot) { return slot.segment.of_no_customer[0].sequence; });
+  for (const Slot& slot : of_no_customer_)
+    std::ranges::copy(slot.segment.of_no_customer, std::back_inserter(past.of_site));
   std::set<CustomerId> deleted;
   for (const SessionEvent& each : past.of_sessions) {
     if (!cell.customers.contains(each.customer)) deleted.insert(each.customer);
@@ -69,6 +73,11 @@ void EventStore::load(uint64_t number, EventSegment segment, Events::Past& past,
     cell_.incidents.restore(*segment.incident);
     const uint64_t id = segment.incident->id;
     of_incidents_[id] = {number, std::move(segment)};
+  } else if (!segment.of_no_customer.empty()) {
+    of_no_customer_.push_back({number, std::move(segment)});
+  } else if (!segment.patch_runs.empty()) {
+    past.patch_runs = segment.patch_runs;
+    of_patches_ = {number, std::move(segment)};
   } else if (segment.events.empty() && segment.last != 0) {
     of_sessions_.push_back({number, std::move(segment)});
   } else {
@@ -95,7 +104,33 @@ void EventStore::load_sessions(Events::Past& past) {
 void EventStore::flush() {
   store_session_events();
   if (const auto first_changed = cell_.events.take_first_changed()) store_site_events(*first_changed);
+  store_events_of_no_customer();
+  if (cell_.events.take_patch_news()) store_patch_runs();
   store_incidents();
+}
+
+void EventStore::store_events_of_no_customer() {
+  const std::deque<Event>& events = cell_.events.of_site();
+  const uint64_t stored = of_no_customer_.empty() ? 0 : of_no_customer_.back().segment.of_no_customer.back().sequence;
+  for (auto next = std::ranges::upper_bound(events, stored, {}, &Event::sequence); next != events.end();) {
+    if (of_no_customer_.empty() || std::ssize(of_no_customer_.back().segment.of_no_customer) >= kEventsInSegment) {
+      if (of_no_customer_.size() > Events::kKeptOfSite / kEventsInSegment) {
+        release(of_no_customer_.front().number);
+        of_no_customer_.pop_front();
+      }
+      of_no_customer_.push_back({take_number()});
+    }
+    auto& [number, segment] = of_no_customer_.back();
+    while (next != events.end() && std::ssize(segment.of_no_customer) < kEventsInSegment)
+      segment.of_no_customer.push_back(*next++);
+    write(number, segment);
+  }
+}
+
+void EventStore::store_patch_runs() {
+  if (!of_patches_) of_patches_ = {take_number()};
+  of_patches_->segment.patch_runs = cell_.events.patch_runs();
+  write(of_patches_->number, of_patches_->segment);
 }
 
 void EventStore::store_site_events(uint64_t first_changed) {
@@ -126,6 +161,8 @@ void EventStore::store_site_events(uint64_t first_changed) {
     cell_.ledger.put(keys::events(slot.number), slot.segment);
   };
   std::ranges::for_each(of_sessions_, move_up);
+  std::ranges::for_each(of_no_customer_, move_up);
+  if (of_patches_) move_up(*of_patches_);
   for (auto& [id, slot] : of_incidents_) move_up(slot);
 }
 

@@ -3,7 +3,7 @@
 // Keeps the leader's events and incidents in etcd, so that they outlive it.
 //
 // They are written in numbered segments, each of which holds the site's own events, or those of sessions, or
-// one incident. Peers choose how often their sessions change, so those events ride in transactions that are
+// one incident, or the reports of patches. Peers choose how often their sessions change, so those events ride in transactions that are
 // made anyway, and have their own room. See journal/recorded-incidents.md.
 
 #include "controller/site/cell.h"
@@ -23,6 +23,10 @@ struct EventSegment {
 
   std::vector<SessionEvent> of_sessions;
   std::optional<Incident> incident;
+
+  // Release 0.2.1 takes a segment with one of these for an empty one of sessions, and may write over it.
+  std::vector<Event> of_no_customer;  // once more, so that they outlast the moves of a large patch
+  std::deque<PatchRun> patch_runs;
 };
 
 class EventStore {
@@ -46,6 +50,8 @@ class EventStore {
   void load_sessions(Events::Past& past);
   void store_site_events(uint64_t first_changed);
   void store_session_events();
+  void store_events_of_no_customer();
+  void store_patch_runs();
   void store_incidents();
   void write(uint64_t number, EventSegment& segment);
   uint64_t take_number();
@@ -57,6 +63,8 @@ class EventStore {
   std::set<uint64_t> free_numbers_;
   std::deque<SiteSegment> of_site_;
   std::deque<Slot> of_sessions_;
+  std::deque<Slot> of_no_customer_;
+  std::optional<Slot> of_patches_;
   std::map<uint64_t, Slot> of_incidents_;  // by the incident's id
   uint64_t last_dropped_ = 0;
   Time dropped_until_;

@@ -28,7 +28,19 @@ void Events::add(Time now, Event event) {
     recent_.pop_front();
   }
   note_change(event);
+  if (event.customer.empty()) of_site_.push_back(event);
+  while (of_site_.size() > kKeptOfSite) of_site_.pop_front();
   recent_.push_back(std::move(event));
+}
+
+void Events::note(PatchRun run) {
+  if (!patch_runs_.empty() && patch_runs_.back().id == run.id && patch_runs_.back().run == run.run) {
+    if (patch_runs_.back().report == run.report) return;
+    patch_runs_.pop_back();
+  }
+  patch_runs_.push_back(std::move(run));
+  if (patch_runs_.size() > kKeptPatchRuns) patch_runs_.pop_front();
+  has_patch_news_ = true;
 }
 
 void Events::note_change(const Event& event) {
@@ -40,6 +52,8 @@ void Events::restore(Past past) {
   last_forgotten_ = past.last_forgotten;
   has_sessions_since_ = past.has_sessions_since;
   first_changed_.reset();
+  of_site_ = std::move(past.of_site);
+  patch_runs_ = std::move(past.patch_runs);
   for (const Event& own : std::exchange(recent_, std::move(past.events))) add(own.at, own);
   for (SessionEvent& event : past.of_sessions) keep(std::move(event));
 }

@@ -34,6 +34,15 @@ struct SessionEvent {
   bool is_news = false;  // no leader has listed it before
 };
 
+// What one run of `perch patch` has last said of itself.
+struct PatchRun {
+  std::string id;  // of its claim
+  std::string by;
+  uint64_t run = 0;
+  std::string report;  // as JSON
+  int64_t unix_ms = 0;
+};
+
 // For the leader's log.
 std::string log_line(const Event& event);
 
@@ -43,15 +52,23 @@ class Events {
   static constexpr size_t kKept = 20'000;
   static constexpr size_t kKeptOfSessions = 32;  // for each customer, so that none pushes out another's
 
+  static constexpr size_t kKeptOfSite = 1024;  // that are of no customer, however many others follow
+  static constexpr size_t kKeptPatchRuns = 10;
+
   void add(Time now, Event event);
+
+  // Replaces what the latest run has said, if it is the same.
+  void note(PatchRun run);
 
   // For a move whose end the owner reported before the gate did.
   void add_pause(const std::string& customer, Duration pause);
 
-  // What earlier leaders have stored. Both lists are in the order of their numbers.
+  // What earlier leaders have stored. The lists are in order.
   struct Past {
     std::deque<Event> events;
     std::vector<SessionEvent> of_sessions;
+    std::deque<Event> of_site;
+    std::deque<PatchRun> patch_runs;
     uint64_t last = 0;
     uint64_t last_forgotten = 0;
     Time has_sessions_since{};
@@ -71,7 +88,11 @@ class Events {
   std::vector<SessionEvent> number_reported();
   std::optional<uint64_t> take_first_changed() { return std::exchange(first_changed_, std::nullopt); }
 
+  bool take_patch_news() { return std::exchange(has_patch_news_, false); }
+
   [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
+  [[nodiscard]] const std::deque<Event>& of_site() const { return of_site_; }  // the later are in recent() too
+  [[nodiscard]] const std::deque<PatchRun>& patch_runs() const { return patch_runs_; }
   [[nodiscard]] const std::map<CustomerId, std::vector<SessionEvent>>& of_sessions() const {
     return of_sessions_;
   }
@@ -85,6 +106,9 @@ class Events {
   void note_change(const Event& event);
 
   std::deque<Event> recent_;
+  std::deque<Event> of_site_;
+  std::deque<PatchRun> patch_runs_;
+  bool has_patch_news_ = false;
   std::map<CustomerId, std::vector<SessionEvent>> of_sessions_;
   std::map<CustomerId, std::vector<SessionEvent>> reported_;  // not numbered yet
   uint64_t last_ = 0;                                         // both kinds are numbered together

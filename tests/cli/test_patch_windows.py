@@ -1,0 +1,114 @@
+"""The window, the check and the refusals of `perch patch`, in a site that a scripted controller plays."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+from typing import Any
+
+import pytest
+from test_answers import controller, keys, perch_for  # noqa: F401
+from test_patch_promises import Site, site  # noqa: F401
+
+
+def end_of_window(played: Site, text: str, zone: str = "UTC") -> str:
+    played.perch.environment["TZ"] = zone
+    return str(json.loads(played.patch("--dry-run", "--json", "--until", text).stdout)["until"])
+
+
+def report_of(result: Any) -> Any:
+    (report,) = json.loads(result.stdout)["sites"]
+    return report
+
+
+BERLIN = "CET-1CEST,M3.5.0,M10.5.0/3"
+
+
+@pytest.mark.parametrize("text, end", [
+    ("2099-01-11T05:00", "2099-01-11T05:00:00+01:00"), ("2099-07-11 05:00:30", "2099-07-11T05:00:30+02:00"),
+    ("2099-01-11T05:00Z", "2099-01-11T06:00:00+01:00"), ("2099-01-11T23:00-05:30", "2099-01-12T05:30:00+01:00"),
+    ("2099-10-25T02:30", "2099-10-25T02:30:00+02:00")])
+def test_a_date_is_local_unless_it_has_an_offset(site: Site, text: str, end: str) -> None:  # noqa: F811
+    assert end_of_window(site, text, BERLIN) == end
+
+
+@pytest.mark.parametrize("local_hour", [0, 1, 22, 23])
+def test_a_time_of_day_is_the_next_even_after_midnight(site: Site, local_hour: int) -> None:  # noqa: F811
+    offset = (local_hour - datetime.now(timezone.utc).hour + 11) % 24 - 11
+    end = (datetime.now(timezone(timedelta(hours=offset))) + timedelta(hours=3)).replace(second=0, microsecond=0)
+    assert end_of_window(site, f"{end:%H:%M}", f"AAA{-offset}") == end.isoformat()
+    assert datetime.fromisoformat(end_of_window(site, f"{end:%H:%M%z}")) == end
+
+
+@pytest.mark.parametrize("options, cause", [
+    (["--until", "5"], "is no time"), (["--until", "25:00"], "is no time"), (["--until", ""], "is no time"),
+    (["--until", "2020-01-01T05:00"], "has passed"), (["--until", "2099-02-30T05:00"], "no clock"),
+    (["--until", "2099-03-29T02:30"], "no clock"),
+    (["--until", f"{datetime.now(timezone.utc) - timedelta(minutes=5):%H:%M}Z"], "has passed or is over 12 hours away"),
+    (["--rack", "r9"], "they are in io-0, io-1"), (["--only", "router"], "router"), (["--only", "host"], "no node"),
+    (["--check", ""], "--check is empty"), (["--check", "./no-such-probe {nodes}"], "./no-such-probe is no program"),
+    (["--check", "touch ran\nif true"], "cannot parse"), (["--check", "sssh {node}"], "sssh is no program"),
+    (["--soak", "soon"], "--soak")])
+def test_bad_input_is_refused_before_anything_is_touched(
+        site: Site, options: list[str], cause: str, monkeypatch: pytest.MonkeyPatch) -> None:  # noqa: F811
+    monkeypatch.chdir(site.folder)
+    site.perch.environment["TZ"] = BERLIN
+    assert cause in site.patch(*options, exits=2).stderr
+    assert not any((site.folder / name).exists() for name in ("io-0", "log", "ran"))
+
+
+def test_a_name_that_the_shell_would_read_is_refused_before_the_first_wave(site: Site) -> None:  # noqa: F811
+    node = site.node
+    site.node = lambda name: node(name) | ({"name": "io-1;true"} if name == "io-1" else {})
+    said = site.perch("patch", "--log", site.folder / "log", "--run", "true", "--check", "echo {nodes}", exits=1).stderr
+    assert "is not safe to put in a command" in said and not (site.folder / "log").exists()
+
+
+def test_no_wave_begins_whose_time_is_not_known_to_fit(site: Site) -> None:  # noqa: F811
+    result = site.patch("--until", "+10m", "--json", exits=3)
+    assert "--wave-time" in result.stderr and "Nothing was touched" in result.stderr
+    assert (report_of(result)["outcome"], report_of(result)["left"]) == ("window_ended", ["io-0", "io-1"])
+
+
+def test_a_wave_that_was_timed_decides_the_next_and_an_overrun_is_reported(site: Site) -> None:  # noqa: F811
+    report = report_of(site.patch("--until", "+3s", "--wave-time", "1s", "--json", first="sleep 4", exits=3))
+    assert (report["patched"], report["out_of_service"]) == (["io-0"], []) and report["overran_s"] > 0
+    assert "may take" in site.patch("--until", "+4s", "--resume", exits=3).stderr
+    assert report_of(site.patch("--until", "+5m", "--resume", "--json"))["patched"] == ["io-0", "io-1"]
+
+
+@pytest.mark.parametrize("end, outcome", [("window", "window_ended"), ("signal", "told_to_stop")])
+def test_a_drain_that_does_not_end_in_time_is_taken_back(
+        perch_for: Any, controller: Any, tmp_path: Path, end: str, outcome: str) -> None:  # noqa: F811
+    node = {"name": "io-0", "role": "io", "state": "up", "address": "127.0.0.2", "incarnation": "1"}
+    answer = {**node, "nodes": [node], "customers": [], "drains": [{"node": "io-0", "state": "draining"}], "deleted": True}
+    heard: list[str] = []
+    perch = perch_for(controller((200, answer), heard=heard))
+    window = ["--until", "+3s", "--wave-time", "1s"] if end == "window" else []
+    command = perch.command("patch", "--log", tmp_path / "log", "--run", "exit 7", "--json", *window)
+    with subprocess.Popen(command, env=perch.environment, stdout=subprocess.PIPE, text=True) as patch:
+        while end == "signal" and "/v1/drains" not in heard and patch.poll() is None:
+            time.sleep(0.05)
+        if end == "signal":
+            os.kill(patch.pid, signal.SIGTERM)
+        (report,) = json.loads(patch.communicate(timeout=60)[0])["sites"]
+    assert (patch.returncode, report["outcome"], report["out_of_service"]) == (3, outcome, [])
+    assert any(path.startswith("/v1/undrain") for path in heard) and not any("/commands" in path for path in heard)
+
+
+def test_a_check_runs_once_for_a_wave_or_for_each_node_and_first_on_a_resume(site: Site) -> None:  # noqa: F811
+    noted = site.folder / "checked"
+    failed = report_of(site.patch("--check", f"echo {{nodes}} >>{noted}; false", "--json", exits=1))
+    assert (failed["outcome"], failed["patched"], failed["unchecked"]) == ("failed", ["io-0"], ["io-0"])
+    site.patch("--resume", "--check", f"echo {{role}} {{node}} >>{noted}")
+    assert noted.read_text().splitlines() == ["io-0", "io io-0", "io io-1"]
+    assert [site.restarts(node) for node in ("io-0", "io-1")] == [1, 1]
+
+
+def test_a_reset_in_the_soak_stops_it(site: Site) -> None:  # noqa: F811
+    site.steps = [lambda: None, lambda: site.reset("path")]
+    report = report_of(site.patch("--rack", "io-1", "--soak", "1m", "--json", exits=1))
+    assert (report["other_resets"], report["unchecked"], report["left"]) == ({"acme": 1}, ["io-1"], ["io-0"])
