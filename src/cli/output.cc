@@ -26,7 +26,9 @@ std::string text_of(const Json& value) {
 
 }  // namespace
 
-void print_json(const Json& value) { fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace)); }
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
 
 std::string text_at(const Json& row, std::string_view pointer) {
   const size_t slash = pointer.find('/');

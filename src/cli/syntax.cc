@@ -317,8 +317,9 @@ class Syntax : public CommandLine {
     patching.add_flag("--resume", options.resume, "Go on from where it stopped");
     patching.add_flag("--dry-run", arguments_.dry_run, "Only list the steps");
 
-    auto& reporting = add("patch-report", patch_report,
-                          "How each site's latest patch went, also one that runs or was killed", "patch-report");
+    auto& reporting =
+        add("patch-report", patch_report,
+            "How each site's latest patch went, also one that runs or was killed", "patch-report");
     auto* all = reporting.add_flag("--all", arguments_.earlier, "The last ten runs, the latest first");
     reporting.add_option("--log", arguments_.file, "Read an unfinished patch's log, and ask no site")
         ->type_name("FILE")

@@ -131,10 +131,10 @@ class SitePatch {
  private:
   // What it is doing, which decides what may stop it.
   enum class Phase : uint8_t {
-    before_commands,  // a signal, or too little time for the rest of a wave
-    restarting,       // nothing: the nodes are seen back into service
-    trying_out,       // a signal
-    leaving,          // a signal, or the window's end
+    between_waves,  // a signal, or the window's end
+    draining,       // a signal, or too little time for the rest of the wave
+    restarting,     // nothing: the nodes are seen back into service
+    trying_out,     // a signal
   };
 
   void close_report() {
@@ -191,7 +191,9 @@ class SitePatch {
   }
 
   uint64_t count_moves() { return client_.get("/v1/moves").value("moves", uint64_t{0}); }
-  void update_moves() { report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before; }
+  void update_moves() {
+    report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before;
+  }
 
   void patch_by_role() {
     for (const char* role : {"host", "io", "controller"}) patch(waiting(role, true));
@@ -384,6 +386,7 @@ class SitePatch {
   std::vector<Json> take(const Names& nodes, const Names& next) {
     stop_if_told();
     require_time_for(nodes);
+    phase_ = Phase::draining;
     Names from_service;
     for (const std::string& name : nodes) {
       if (entry(name).stage != Stage::untouched) continue;
@@ -404,8 +407,8 @@ class SitePatch {
   }
 
   // A command may return before its node does, so a restart shows only as the end of a known process. A node
-  // that is down is about to come back from some earlier restart, as after a failed command. Until its command
-  // is announced, anybody may undrain it.
+  // that is down is about to come back from some earlier restart, as after a failed command. Until its
+  // command is announced, anybody may undrain it.
   std::vector<Json> prepare_for_commands(const Names& nodes, const Names& next) {
     std::vector<Json> before;
     while (before.empty() || !std::ranges::all_of(before, is_ready_for_command)) {
@@ -448,15 +451,16 @@ class SitePatch {
     needed_s = std::max(needed_s, is_guess ? arguments_.timeout_s : options_.wave_time_s) + options_.soak_s;
     if (const double left_s = tally_.window_left_s(); needed_s > left_s) {
       stop("window_ended",
-           fmt::format("the wave of {} may take {}, and the window has {} left{}", listed(nodes),
-                       format_duration(needed_s), format_duration(left_s),
-                       is_guess ? "; no wave has been timed yet, so say with --wave-time if one takes less" : ""));
+           fmt::format(
+               "the wave of {} may take {}, and the window has {} left{}", listed(nodes),
+               format_duration(needed_s), format_duration(left_s),
+               is_guess ? "; no wave has been timed yet, so say with --wave-time if one takes less" : ""));
     }
   }
 
   // The nodes' customers have moved, so the hosts get their shares back. The leader goes on with that alone.
   void refill_while_there_is_time() {
-    phase_ = Phase::leaving;
+    phase_ = Phase::between_waves;
     try {
       refill(site_.nodes);
     } catch (const Failure& failure) {
@@ -488,7 +492,7 @@ class SitePatch {
       if (options_.check) run_checks(nodes, names);
     }
     report_.unchecked.clear();
-    phase_ = Phase::before_commands;
+    phase_ = Phase::between_waves;
     promises_.note_outages();
     update_moves();
     publish_report();
@@ -677,9 +681,11 @@ class SitePatch {
     if (phase_ == Phase::restarting) return;
     if (tally_.interrupt.raised()) stop("told_to_stop", "told to stop by a signal");
     if (phase_ == Phase::trying_out) return;
-    const double rest_of_wave_s = std::max(report_.longest_wave_s - report_.longest_drain_s, 0.0) + options_.soak_s;
-    if (tally_.window_left_s() <= (phase_ == Phase::leaving ? 0 : rest_of_wave_s))
-      stop("window_ended", "the window has too little time left for a wave to be restarted");
+    const double rest_of_wave_s =
+        std::max(report_.longest_wave_s - report_.longest_drain_s, 0.0) + options_.soak_s;
+    if (phase_ == Phase::draining && tally_.window_left_s() <= rest_of_wave_s)
+      stop("window_ended", "a wave was taken back, as its drain left too little of the window for the rest");
+    if (tally_.window_left_s() <= 0) stop("window_ended", "the window has ended");
   }
 
   void record(const std::string& node, const PatchLog::Entry& entry) {
@@ -695,7 +701,7 @@ class SitePatch {
   SiteClaim claim_;
   PatchReport& report_;
   Promises promises_;
-  Phase phase_ = Phase::before_commands;
+  Phase phase_ = Phase::between_waves;
   bool has_taken_nodes_ = false;  // in this run
   bool has_earlier_command_ = false;
 };
@@ -813,9 +819,10 @@ void patch(const Arguments& arguments) {
   const bool has_racks_left = !std::ranges::all_of(reports, is_finished);
   if (!has_racks_left) close_log(arguments, reports, log);
   if (arguments.json) return;
-  fmt::print("all {} nodes {}are patched ({}){}\n", tally.done.load(), has_racks_left ? "of these racks " : "",
-             format_duration(to_seconds(tally.stopwatch.elapsed())),
-             has_racks_left ? "; for the others, repeat the command with --resume, and another --rack or none" : "");
+  fmt::print(
+      "all {} nodes {}are patched ({}){}\n", tally.done.load(), has_racks_left ? "of these racks " : "",
+      format_duration(to_seconds(tally.stopwatch.elapsed())),
+      has_racks_left ? "; for the others, repeat the command with --resume, and another --rack or none" : "");
 }
 
 }  // namespace perch::cli

@@ -20,8 +20,12 @@ NLOHMANN_JSON_SERIALIZE_ENUM(PatchLog::Stage, {{PatchLog::Stage::untouched, "unt
                                                {PatchLog::Stage::command_succeeded, "command_succeeded"},
                                                {PatchLog::Stage::done, "done"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchLog::Entry, stage, incarnation, was_drained)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PatchReport, site, outcome, reason, run, began_unix_ms, overran_s, patched, left, out_of_service, unchecked, waves, longest_wave_s, longest_drain_s, customers, moves, moves_before, longest_pause_s, longest_paused, longest_outage_s, longest_out,
-                                   resets_by_routers, resets_by_operators, other_resets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PatchReport, site, outcome, reason, run, began_unix_ms,
+                                                overran_s, patched, left, out_of_service, unchecked, waves,
+                                                longest_wave_s, longest_drain_s, customers, moves,
+                                                moves_before, longest_pause_s, longest_paused,
+                                                longest_outage_s, longest_out, resets_by_routers,
+                                                resets_by_operators, other_resets)
 
 PatchLog::PatchLog(std::string file, bool resume) : PatchLog(std::move(file)) {
   if (std::filesystem::exists(file_) != resume) {
@@ -143,7 +147,8 @@ std::optional<std::string> PatchLog::unfinished_site_beside(const std::set<std::
 
 bool PatchLog::has_touched_a_node() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(entries_, [](const auto& each) { return each.second.stage != Stage::untouched; });
+  return std::ranges::any_of(entries_,
+                             [](const auto& each) { return each.second.stage != Stage::untouched; });
 }
 
 void PatchLog::append(const std::string& line) {

@@ -110,9 +110,12 @@ void require_runnable(std::string_view option, const std::string& pattern, const
 }  // namespace
 
 Placeholders placeholders_of(const Site& site, const Json& node, const Names& wave) {
-  return {{"node", {node.value("name", "")}}, {"address", {node.value("address", "")}},
-          {"role", {node.value("role", "")}}, {"rack", {node.value("rack", "")}},
-          {"site", {site.name()}},            {"nodes", wave}};
+  return {{"node", {node.value("name", "")}},
+          {"address", {node.value("address", "")}},
+          {"role", {node.value("role", "")}},
+          {"rack", {node.value("rack", "")}},
+          {"site", {site.name()}},
+          {"nodes", wave}};
 }
 
 std::vector<Site> survey(const Arguments& arguments) {

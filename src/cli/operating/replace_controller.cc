@@ -32,8 +32,7 @@ void check_that_it_is_down(Client& client, const std::string& name, const Argume
     give_up(Cause::failed, "{} is running; switch it off first", name);
 }
 
-void start_and_wait(Client& client, const Arguments& arguments,
-                    const Placeholders& values) {
+void start_and_wait(Client& client, const Arguments& arguments, const Placeholders& values) {
   ShellCommand command(filled_in(arguments.command, values));
   Progress progress(arguments.timeout_s);
   if (!progress.wait([&] { return command.exit_status().has_value(); }) || command.exit_status() != 0)

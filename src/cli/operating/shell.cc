@@ -64,14 +64,17 @@ std::string filled_in(const std::string& pattern, const Placeholders& values) {
 }
 
 void require_runnable(std::string_view option, const std::string& command) {
-  if (command.find_first_not_of(" \t\n") == std::string::npos) give_up(Cause::bad_input, "{} is empty", option);
+  if (command.find_first_not_of(" \t\n") == std::string::npos)
+    give_up(Cause::bad_input, "{} is empty", option);
   // Some shells overlook -n in a string, so it is also a function that nothing calls.
-  if (!succeeds("set -n\nunused() {\n" + command + "\n\n}")) give_up(Cause::bad_input, "{}: /bin/sh cannot parse it", option);
+  if (!succeeds("set -n\nunused() {\n" + command + "\n\n}"))
+    give_up(Cause::bad_input, "{}: /bin/sh cannot parse it", option);
   std::smatch first;
   if (!std::regex_search(command, first, std::regex(R"(^\s*([\w./][\w./-]*)(?!\s*\()([\s;&|]|$))"))) return;
   const std::string program = first[1];
   const bool is_path = program.find('/') != std::string::npos;
-  if (!succeeds(fmt::format(fmt::runtime(is_path ? "test -f {0} -a -x {0}" : "command -v {} >/dev/null"), program)))
+  if (!succeeds(
+          fmt::format(fmt::runtime(is_path ? "test -f {0} -a -x {0}" : "command -v {} >/dev/null"), program)))
     give_up(Cause::bad_input, "{}: {} is no program that can be run here", option, program);
 }
 

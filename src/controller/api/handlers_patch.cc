@@ -18,16 +18,22 @@ Result<Json, Response> report_in(const Json& given) {
   if (!given.is_object()) return invalid({"report", "must be an object"});
   Json report;
   const auto take = [&](std::initializer_list<const char*> keys, const Json& absent, const auto& fits) {
-    return std::ranges::all_of(keys, [&](const char* key) { return fits(report[key] = given.value(key, absent)); });
+    return std::ranges::all_of(keys,
+                               [&](const char* key) { return fits(report[key] = given.value(key, absent)); });
   };
   const auto is_text = std::mem_fn(&Json::is_string);
   const auto is_count = std::mem_fn(&Json::is_number_unsigned);
-  const auto are_names = [&](const Json& list) { return list.is_array() && std::all_of(list.begin(), list.end(), is_text); };
-  const auto are_counts = [&](const Json& map) { return map.is_object() && std::all_of(map.begin(), map.end(), is_count); };
+  const auto are_names = [&](const Json& list) {
+    return list.is_array() && std::all_of(list.begin(), list.end(), is_text);
+  };
+  const auto are_counts = [&](const Json& map) {
+    return map.is_object() && std::all_of(map.begin(), map.end(), is_count);
+  };
   const bool is_sound =
       take({"outcome", "reason", "worst_interrupted", "longest_paused"}, "", is_text) &&
       take({"run", "began_unix_ms", "waves", "customers", "moves"}, 0U, is_count) &&
-      take({"overran_s", "longest_wave_s", "worst_interruption_s", "longest_pause_s"}, 0, std::mem_fn(&Json::is_number)) &&
+      take({"overran_s", "longest_wave_s", "worst_interruption_s", "longest_pause_s"}, 0,
+           std::mem_fn(&Json::is_number)) &&
       take({"patched", "left", "out_of_service", "unchecked"}, Json::array(), are_names) &&
       take({"resets_by_routers", "resets_by_operators", "other_resets"}, Json::object(), are_counts);
   if (!is_sound) return invalid({"report", "has a value of the wrong type"});

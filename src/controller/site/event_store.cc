@@ -51,7 +51,8 @@ EventStore::EventStore(Cell& cell, const Options& options, const Stored& stored)
   for (const Event& event : past.events) recall_promotion(cell, event);
   for (const Event& event : unrecorded) cell.incidents.replay(event);
   load_sessions(past);
-  std::ranges::sort(of_no_customer_, {}, [](const Slot& slot) { return slot.segment.of_no_customer[0].sequence; });
+  std::ranges::sort(of_no_customer_, {},
+                    [](const Slot& slot) { return slot.segment.of_no_customer[0].sequence; });
   for (const Slot& slot : of_no_customer_)
     std::ranges::copy(slot.segment.of_no_customer, std::back_inserter(past.of_site));
   std::set<CustomerId> deleted;
@@ -111,9 +112,11 @@ void EventStore::flush() {
 
 void EventStore::store_events_of_no_customer() {
   const std::deque<Event>& events = cell_.events.of_site();
-  const uint64_t stored = of_no_customer_.empty() ? 0 : of_no_customer_.back().segment.of_no_customer.back().sequence;
+  const uint64_t stored =
+      of_no_customer_.empty() ? 0 : of_no_customer_.back().segment.of_no_customer.back().sequence;
   for (auto next = std::ranges::upper_bound(events, stored, {}, &Event::sequence); next != events.end();) {
-    if (of_no_customer_.empty() || std::ssize(of_no_customer_.back().segment.of_no_customer) >= kEventsInSegment) {
+    if (of_no_customer_.empty() ||
+        std::ssize(of_no_customer_.back().segment.of_no_customer) >= kEventsInSegment) {
       if (of_no_customer_.size() > Events::kKeptOfSite / kEventsInSegment) {
         release(of_no_customer_.front().number);
         of_no_customer_.pop_front();

@@ -3,8 +3,8 @@
 // Keeps the leader's events and incidents in etcd, so that they outlive it.
 //
 // They are written in numbered segments, each of which holds the site's own events, or those of sessions, or
-// one incident, or the reports of patches. Peers choose how often their sessions change, so those events ride in transactions that are
-// made anyway, and have their own room. See journal/recorded-incidents.md.
+// one incident, or the reports of patches. Peers choose how often their sessions change, so those events ride
+// in transactions that are made anyway, and have their own room. See journal/recorded-incidents.md.
 
 #include "controller/site/cell.h"
 #include "controller/site/options.h"

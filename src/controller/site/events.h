@@ -91,7 +91,9 @@ class Events {
   bool take_patch_news() { return std::exchange(has_patch_news_, false); }
 
   [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
-  [[nodiscard]] const std::deque<Event>& of_site() const { return of_site_; }  // the later are in recent() too
+  [[nodiscard]] const std::deque<Event>& of_site() const {
+    return of_site_;
+  }  // the later are in recent() too
   [[nodiscard]] const std::deque<PatchRun>& patch_runs() const { return patch_runs_; }
   [[nodiscard]] const std::map<CustomerId, std::vector<SessionEvent>>& of_sessions() const {
     return of_sessions_;
