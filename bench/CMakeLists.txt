@@ -21,6 +21,9 @@ add_executable(fib_bench fib_bench.cc)
 target_link_libraries(fib_bench PRIVATE sample_table fib benchmark::benchmark_main)
 target_compile_options(fib_bench PRIVATE ${PERCH_PARSER_OPTIONS})
 
+add_executable(backbone_bench backbone_bench.cc)
+target_link_libraries(backbone_bench PRIVATE fib offload runtime benchmark::benchmark_main)
+
 add_executable(print_table print_table.cc)
 target_link_libraries(print_table PRIVATE sample_table)
 set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)

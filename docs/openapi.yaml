@@ -1213,7 +1213,7 @@ components:
           items:
             type: object
             properties: {circuit: *text, source: *text, destination: *text, ttl: *count, size: *count, icmp: *text,
-                         mac: *text, switch: *text, dscp: *count, tunnel_dscp: *count, vni: *count, vlan: *count,
+                         mac: *text, switch: *text, dscp: *count, tunnel_dscp: *count, label_class: *count, vni: *count, vlan: *count,
                          inner_vlan: *count, vlan_protocol: *text}
     Echo:
       type: object

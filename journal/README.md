@@ -98,6 +98,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
 | [hosts-on-circuits](hosts-on-circuits.md) | The DHCP relay keeps no state and belongs to the data plane. Router advertisements have timers, and are journalled. |
 | [hosts-take-whole-frames](hosts-take-whole-frames.md) | `Express`, reserves, stand-ins, heads and parking are gone, since every gate has a table. Under `forwarding: host`, a host's crash now loses 30 ms of packets. |
+| [labelled-ethernet](labelled-ethernet.md) | A next hop that the config names as an ASBR gets a label and no tunnel, and a labelled frame is admitted by its source MAC. |
 | [one-port-in-an-overload](one-port-in-an-overload.md) | While an I/O node is overloaded, what its process sends leaves by one source port and not by 16. It then forwards nearly twice as much. |
 | [outer-headers](outer-headers.md) | Tunnels copy the traffic class outward and congestion marks inward, and plain VXLAN uses 16 source ports, which costs a gate a sixth to a third of its rate. |
 | [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |

@@ -20,7 +20,13 @@ Neighbour to_neighbour(const Adjacency& each) {
     return {Vni{each.vni}, address_of(each), Neighbour::State::unresolved, MacAddress::broadcast(), {}, true};
   const auto state =
       (each.mac & Adjacency::kSilent) != 0 ? Neighbour::State::silent : Neighbour::State::reachable;
-  return {Vni{each.vni}, address_of(each), state, mac_of(each), {each.heard_via}, each.is_dead != 0};
+  return {Vni{each.vni},
+          address_of(each),
+          state,
+          mac_of(each),
+          {each.heard_via},
+          each.is_dead != 0,
+          (each.mac & Adjacency::kLost) != 0};
 }
 
 }  // namespace
@@ -73,8 +79,9 @@ void Adjacencies::set_neighbour(const Neighbour& neighbour, uint32_t generation,
   }
   adjacency.heard_via = neighbour.via.value;
   refresh(adjacency);
-  const uint64_t flags =
-      Adjacency::kResolved | (neighbour.state == Neighbour::State::silent ? Adjacency::kSilent : 0);
+  const uint64_t flags = Adjacency::kResolved |
+                         (neighbour.state == Neighbour::State::silent ? Adjacency::kSilent : 0) |
+                         (neighbour.is_lost ? Adjacency::kLost : 0);
   publish(adjacency.mac, number_of(neighbour.mac) | flags);
   count_station(adjacency, +1, stations);
   if (before.mac != 0) {
@@ -161,6 +168,7 @@ void Adjacencies::refresh(Adjacency& adjacency) {
     const Ref before = adjacency.link;
     publish(adjacency.link,
             circuits_.is_on_core(pe) ? hold(Hop::neighbour, circuit, IpAddress::from(pe)) : 0);
+    publish(adjacency.is_asbr, circuits_.is_asbr(pe));
     if (before != 0) release(before);
   }
   publish(adjacency.circuit, circuits_.find(circuit));

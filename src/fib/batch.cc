@@ -124,7 +124,11 @@ void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Pa
 void write_sent_frame(UserFrame received, const Packet& packet, MutableBytes room) {
   write_addresses(room.data(), packet);
   write_ether_type(&room[wire::kTagsAt], packet);
-  if (packet.is_to_backbone != 0) write_tunnel(&room[kEthernetBytes], packet);
+  if (packet.is_to_asbr != 0) {
+    write_label(&room[kEthernetBytes], packet);
+  } else if (packet.is_to_backbone != 0) {
+    write_tunnel(&room[kEthernetBytes], packet);
+  }
   uint8_t* ip = &room[link_header_bytes(packet)];
   std::memcpy(ip, &received.bytes[packet.packet_at], packet.packet_bytes);
   rewrite_ip(ip, packet);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "config/asbrs.h"
 #include "config/remote_pes.h"
 #include "fib/policer.h"
 #include "fib/route_cache.h"
@@ -9,6 +10,7 @@
 namespace perch::fib {
 namespace {
 
+static_assert(kMaxAsbrs == config::kMostAsbrs);
 static_assert(raw(Urpf::loose) == raw(config::Urpf::loose) && raw(Urpf::strict) == raw(config::Urpf::strict));
 
 AclRule compile(const config::AclRule& from) {
@@ -67,7 +69,7 @@ void set_local_filter(VrfRecord& vrf, const config::Customer& customer) {
 Circuits::Circuits(Fib& fib, CustomerId customer)
     : fib_(fib),
       account_(fib.arena_),
-      vrf_(account_.add(VrfBlock{.vrf = {.customer = raw(customer), .shares = fib.add_traffic()}})) {}
+      vrf_(account_.add(VrfBlock{.vrf = {.shares = fib.add_traffic(), .customer = raw(customer)}})) {}
 
 Circuits::~Circuits() {
   remove_circuits([](Vni) { return true; });
@@ -96,6 +98,8 @@ bool Circuits::configure(const config::Router& config) {
   core_subnet_ = core.subnet;
   gateways_ = core.gateways;
   reflectors_ = config.site.reflectors;  // not the borders, which no packet crosses
+  asbrs_ = config::asbrs_of(config.site);
+  admitted_asbrs_ = config::asbrs_that_may_send(config);
   publish(vrf.mac, mac);
   publish(vrf.core_address, customer.identity.address.value_or(Ipv4Address{}).value);
   publish(vrf.label, raw(customer.identity.label.value_or(config::Label{})));
@@ -316,7 +320,7 @@ std::vector<Vni> Circuits::with_several_switches() const {
 
 bool Circuits::is_on_core(Ipv4Address pe) const {
   if (gateways_.empty()) return core_subnet_.contains(IpAddress::from(pe));
-  return std::ranges::count(gateways_, pe) != 0 || std::ranges::count(reflectors_, pe) != 0;
+  return std::ranges::count(gateways_, pe) != 0 || std::ranges::count(reflectors_, pe) != 0 || is_asbr(pe);
 }
 
 }  // namespace perch::fib

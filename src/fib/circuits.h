@@ -38,6 +38,10 @@ class Circuits {
   [[nodiscard]] uint64_t way_to(Vni vni, Ipv4Address its_switch) const;  // see Adjacency::way
   [[nodiscard]] const std::vector<Ipv4Address>& gateways() const { return gateways_; }
 
+  [[nodiscard]] const std::vector<Ipv4Address>& admitted_asbrs() const { return admitted_asbrs_; }
+  [[nodiscard]] const std::vector<Ipv4Address>& asbrs() const { return asbrs_; }
+  [[nodiscard]] bool is_asbr(Ipv4Address pe) const { return std::ranges::count(asbrs_, pe) != 0; }
+
   // Whether packets for that PE are handed to it, and not to a gateway.
   [[nodiscard]] bool is_on_core(Ipv4Address pe) const;
 
@@ -72,6 +76,8 @@ class Circuits {
   Prefix core_subnet_;
   std::vector<Ipv4Address> gateways_;
   std::vector<Ipv4Address> reflectors_;
+  std::vector<Ipv4Address> asbrs_;
+  std::vector<Ipv4Address> admitted_asbrs_;  // that may send to the customer
 };
 
 inline uint64_t number_of(const MacAddress& mac) {

@@ -17,7 +17,7 @@ struct Counts {
 
 // Empty for the reasons that only a sandbox has.
 inline constexpr std::array<std::string_view, kDropSlots> kDropNames{"martian",
-                                                                     "",
+                                                                     "labelled",
                                                                      "wrong_label",
                                                                      "unknown_pe",
                                                                      "tunnel_port",

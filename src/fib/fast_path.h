@@ -235,8 +235,20 @@ PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, co
   const Ref pes = p.vrf + __builtin_offsetof(VrfRecord, table.pes);
   Ref pe = is_pe_key(p.tunnel_source) ? find_cached(memory, p, pes, p.tunnel_source).value : 0;
   if (pe == 0) pe = find(memory, vrf.table.pes, ipv4_key(p.tunnel_source));
-  return (pe != 0 && p.now < once(memory.template at<PeRecord>(pe).known_until)) ||
+  const PeRecord& record = memory.template at<PeRecord>(pe);
+  return (pe != 0 && p.now < once(record.known_until) && once(record.is_asbr) == 0) ||
          find(memory, vrf.configured_pes, ipv4_key(p.tunnel_source)) != 0;
+}
+
+// Its address, or zero. A kernel program overloads this.
+template <class Memory>
+PERCH_FIB_INLINE u32 asbr_with(const Memory& memory, Ref asbrs, u64 mac) {
+  const u32 size = asbrs != 0 ? memory.template at<List>(asbrs).size : 0;
+  for (u32 i = 0; i < kMaxAsbrs && i < size; ++i) {
+    const AsbrRecord& asbr = memory.template at<AsbrRecord>(asbrs + sizeof(List) + i * sizeof(AsbrRecord));
+    if (asbr.mac == mac) return asbr.address;
+  }
+  return 0;
 }
 
 template <class Memory>
@@ -257,25 +269,37 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   p.core_address = once(vrf.core_address);
   const u16 type = get<u16>(ether_type);
   if (get_mac(ethernet) != p.own_mac || p.source_mac == p.own_mac || (p.source_mac >> 40 & 1) != 0 ||
-      (type != kEtherIpv4 && type != kEtherIpv6) || !may_forward(memory, vrf, p.stage, p.now))
+      (type != kEtherIpv4 && type != kEtherIpv6 && type != kEtherMpls) ||
+      !may_forward(memory, vrf, p.stage, p.now))
     return Verdict::punt;
   if (once(in.is_dark) != 0) return Verdict::punt;
   if (!is_from_usual_switch(in, p) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
 
   p.is_ipv6 = type == kEtherIpv6;
   p.packet_at = kEthernetBytes + p.tag_bytes;
-  Tunnel tunnel{p.frame_bytes - p.packet_at, 0, 0};
+  Tunnel tunnel{p.frame_bytes - p.packet_at, 0, p.outer_class};
   bool is_from_internet = false;
-  if (in.is_core != 0) {
-    if (p.is_ipv6 != 0 || p.tag_bytes != 0 || !parse_tunnel(frame, p.core_address, p, tunnel))
-      return Verdict::punt;
+  if (in.is_core == 0) {
+    if (type == kEtherMpls) return drop(memory, p, Drop::labelled);
+  } else {
+    if (p.is_ipv6 != 0 || p.tag_bytes != 0) return Verdict::punt;
+    if (type == kEtherMpls) {
+      p.tunnel_source = asbr_with(memory, once(vrf.table.asbrs), p.source_mac);
+      if (p.tunnel_source == 0) return drop(memory, p, Drop::labelled);
+      if (!parse_label(frame, p, tunnel)) return Verdict::punt;
+      p.is_from_asbr = 1;
+      p.packet_at += kLabelBytes;
+    } else {
+      if (!parse_tunnel(frame, p.core_address, p, tunnel) ||
+          !take_congestion_mark(p.outer_class, tunnel.traffic_class))
+        return Verdict::punt;
+      p.packet_at += kTunnelBytes;
+    }
     p.is_from_backbone = 1;
-    p.packet_at += kTunnelBytes;
-    const u8* version = frame.template peek<1>(kEthernetBytes + kTunnelBytes);
-    if (version == nullptr || !take_congestion_mark(p.outer_class, tunnel.traffic_class))
-      return Verdict::punt;
+    const u8* version = frame.template peek<1>(p.packet_at);
+    if (version == nullptr) return Verdict::punt;
     p.is_ipv6 = *version >> 4 == 6;
-    if (!is_known_pe(memory, vrf, p)) return drop(memory, p, Drop::unknown_pe);
+    if (p.is_from_asbr == 0 && !is_known_pe(memory, vrf, p)) return drop(memory, p, Drop::unknown_pe);
     constexpr u32 kBottomOfStack = 0x100;
     const u32 other_bits = tunnel.label_entry >> 12 ^ once(vrf.label);  // see config::public_label()
     is_from_internet = other_bits == 1 && (once(vrf.public_prefixes[0]) | once(vrf.public_prefixes[1])) != 0;
@@ -284,8 +308,8 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   }
   if (!(p.is_ipv6 != 0 ? parse_ipv6(frame, tunnel.room, p) : parse_ipv4(frame, tunnel.room, p)))
     return Verdict::punt;
-  if (!take_congestion_mark(p.is_from_backbone != 0 ? tunnel.traffic_class : p.outer_class, p.traffic_class))
-    return p.is_from_backbone != 0 ? drop(memory, p, Drop::congestion) : Verdict::punt;
+  if (!take_congestion_mark(tunnel.traffic_class, p.traffic_class))
+    return p.is_from_backbone != p.is_from_asbr ? drop(memory, p, Drop::congestion) : Verdict::punt;
   if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
   if ((p.is_from_backbone == 0 && has_link_scope(p.is_ipv6 != 0, p.destination)) ||
@@ -335,6 +359,10 @@ PERCH_FIB_INLINE Hop route_from_backbone(const Memory& memory, Packet& p, Hop be
 // Maps 32 bits of a hash onto [0, n).
 PERCH_FIB_INLINE u32 pick(u64 hash, u32 n) { return (hash & 0xffffffff) * n >> 32; }
 
+PERCH_FIB_INLINE u32 index_of_flow(Hop hops, u64 hash) {
+  return pick(hash >> 32, hops.number() - static_cast<u32>(hops.word / Hop::kHasBackup));
+}
+
 // See Pe::is_leaving.
 template <class Memory>
 PERCH_FIB_INLINE void avoid_leaving_gateway(const Memory& memory, Packet& p) {
@@ -344,8 +372,10 @@ PERCH_FIB_INLINE void avoid_leaving_gateway(const Memory& memory, Packet& p) {
   const Ref default_route = longest_match(memory, routes_of(memory, p), p.destination, 0).value;
   if (default_route == 0) return;
   const Hop others{once(memory.template at<GroupRecord>(default_route).best)};
-  const Hop other = path_of(memory, others, pick(p.hash >> 32, others.number()));
-  if ((other.word & Hop::kInternet) != 0) p.hop = other;
+  const Hop other = path_of(memory, others, index_of_flow(others, p.hash));
+  if ((other.word & Hop::kInternet) == 0) return;
+  p.hops = others;
+  p.hop = other;
 }
 
 template <class Memory>
@@ -353,7 +383,8 @@ PERCH_FIB_INLINE void choose_hop(const Memory& memory, Packet& p) {
   if (p.route.value == 0) return;
   Hop hops{once(memory.template at<GroupRecord>(p.route.value).best)};
   if (p.is_from_backbone != 0 && hops.kind() == Hop::backbone) hops = route_from_backbone(memory, p, hops);
-  p.hop = path_of(memory, hops, pick(p.hash >> 32, hops.number()));
+  p.hops = hops;
+  p.hop = path_of(memory, hops, index_of_flow(hops, p.hash));
   if ((p.hop.word & Hop::kInternet) != 0) avoid_leaving_gateway(memory, p);
 }
 
@@ -366,7 +397,26 @@ PERCH_FIB_INLINE Ref gateway_at(const Memory& memory, Ref gateways, u32 index) {
 
 template <class Memory>
 PERCH_FIB_INLINE bool answers(const Memory& memory, Ref gateway) {
-  return once(memory.template at<Adjacency>(gateway).mac) >> 48 == Adjacency::kResolved >> 48;
+  const u64 mac = once(memory.template at<Adjacency>(gateway).mac);
+  return (mac & (Adjacency::kResolved | Adjacency::kSilent)) == Adjacency::kResolved;
+}
+
+template <class Memory>
+PERCH_FIB_INLINE bool is_failed_asbr(const Memory& memory, Hop hop) {
+  const Adjacency& pe = memory.template at<Adjacency>(hop.ref());
+  return once(pe.is_asbr) != 0 &&
+         once(memory.template at<Adjacency>(once(pe.link)).mac) >> 48 != Adjacency::kResolved >> 48;
+}
+
+// The next of the hops after `first` that is no failed ASBR, or else that one. A kernel program overloads
+// this.
+template <class Memory>
+PERCH_FIB_INLINE Hop other_path(const Memory& memory, Hop hops, u32 first) {
+  for (u32 step = 1; step < kMaxPaths && step < hops.number(); ++step) {
+    const Hop other = path_of(memory, hops, (first + step) % hops.number());
+    if (!is_failed_asbr(memory, other)) return other;
+  }
+  return path_of(memory, hops, first);
 }
 
 // The next gateway after `first` that answers, or else that one. A kernel program overloads this.
@@ -437,10 +487,13 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
   const Hop::Kind kind = p.hop.kind();
   if (kind == Hop::discard) return drop(memory, p, Drop::blackhole);
   if (kind == Hop::none) return refuse(memory, p, Drop::no_route);
+  if ((p.hops.word & Hop::kMultipath) != 0 && is_failed_asbr(memory, p.hop))
+    p.hop = other_path(memory, p.hops, index_of_flow(p.hops, p.hash));
   const Adjacency& adjacency = memory.template at<Adjacency>(p.hop.ref());
   const Ref circuit = once(adjacency.circuit);
   CircuitRecord& out = memory.template at<CircuitRecord>(circuit);
   p.is_to_backbone = kind == Hop::backbone;
+  p.is_to_asbr = 0;
   // Whatever is wrong with a table, it leads neither to another customer's circuit, nor bare to the core.
   if (circuit == 0 || out.vrf != p.vrf || out.is_core != p.is_to_backbone)
     return refuse(memory, p, Drop::no_route);
@@ -452,6 +505,7 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
   if (kind == Hop::backbone) {
     p.pe = adjacency.pe();
     neighbour = once(adjacency.link);
+    p.is_to_asbr = neighbour != 0 && once(adjacency.is_asbr) != 0;
     const Ref gateways = once(vrf.table.gateways);
     if (neighbour == 0 && gateways == 0) return refuse(memory, p, Drop::no_route);
     if (neighbour == 0) neighbour = choose_gateway(memory, gateways, p.hash);

@@ -17,7 +17,8 @@ namespace perch::fib {
 struct Guess {
   u64 own_mac;
   u32 destination;  // zero unless it is IPv4
-  u32 pe;           // zero unless it is from the backbone
+  u32 pe;           // zero unless it is from a tunnel
+  bool is_labelled;
 };
 
 template <class Frame>
@@ -25,8 +26,10 @@ PERCH_FIB_INLINE Guess guess_at(const Frame& frame, const Packet& p) {
   const u8* ethernet = frame.template peek<kEthernetBytes>(0);
   const u8* ip = frame.template peek<kIpv4Bytes + 4>(kEthernetBytes + p.tag_bytes);
   if (ethernet == nullptr || ip == nullptr) return {};
-  Guess guess{get_mac(ethernet), 0, 0};
-  if (ip[0] >> 4 == 4 && get<u16>(ip + kIpv4Bytes + 2) == kTunnelPort) {
+  Guess guess{get_mac(ethernet), 0, 0, get<u16>(ethernet + wire::kTagsAt) == kEtherMpls};
+  if (guess.is_labelled) {
+    ip += kLabelBytes;
+  } else if (ip[0] >> 4 == 4 && get<u16>(ip + kIpv4Bytes + 2) == kTunnelPort) {
     guess.pe = get<u32>(ip + 12);
     ip = frame.template peek<kIpv4Bytes>(kEthernetBytes + kTunnelBytes);
   }
@@ -54,8 +57,9 @@ template <class Memory>
 PERCH_FIB_INLINE void fetch_ahead(const Memory& memory, Guess guess, u64 vni, u32 lane) {
   const Root& root = memory.template at<Root>(0);
   const Ref core = once(memory.template at<Ref>(cache_slot(root, guess.own_mac)));
-  const Ref circuit =
-      guess.pe != 0 ? core : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
+  const Ref circuit = guess.pe != 0 || guess.is_labelled
+                          ? core
+                          : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
   if ((core & kHasNoEntries) != 0) guess.destination = guess.pe = 0;
   const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
   const Ref pe = guess_cached(memory, guess.own_mac, guess.pe);

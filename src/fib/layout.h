@@ -72,7 +72,8 @@ PERCH_FIB_INLINE u64 lane_bit(u32 lane) { return u64{1} << (lane & 63); }
 // Why the fast path drops a packet. The numbers are those of forwarding::Drop.
 enum class Drop : u8 {
   martian = 5,
-  wrong_label = 7,
+  labelled,
+  wrong_label,
   unknown_pe,
   tunnel_port,
   policer,
@@ -181,6 +182,7 @@ struct alignas(16) List {
 
 inline constexpr u32 kMaxAclRules = 1024;
 inline constexpr u32 kMaxGateways = 256;
+inline constexpr u32 kMaxAsbrs = 8;
 inline constexpr u32 kMaxPaths = 64;
 
 struct AclRule {
@@ -207,7 +209,8 @@ struct Hop {
   enum Kind : u8 { none, discard, connected, neighbour, backbone };
   static constexpr u64 kMultipath = u64{1} << 60;  // ref() is an array of number() hops, all of this kind
   static constexpr u64 kAllowsTransit = u64{1} << 61;
-  static constexpr u64 kInternet = u64{1} << 62;  // see NextHop::is_internet
+  static constexpr u64 kInternet = u64{1} << 62;   // see NextHop::is_internet
+  static constexpr u64 kHasBackup = u64{1} << 63;  // the last of the array; see NextHop::is_backup
 
   u64 word;
 
@@ -239,6 +242,7 @@ struct GroupRecord {
 struct Adjacency {
   static constexpr u64 kResolved = u64{1} << 48;
   static constexpr u64 kSilent = u64{1} << 49;
+  static constexpr u64 kLost = u64{1} << 50;  // see Neighbour::is_lost
 
   u64 mac;  // as a number, with those flags
   u64 way;  // its switch's address << 32, UDP port << 16, and the MTU toward it; zero if it must be flooded
@@ -246,7 +250,7 @@ struct Adjacency {
   Ref link;  // of subnets, the trie of their resolved neighbours; of a PE on the core circuit, that neighbour
   Key address;
 
-  // The writer's.
+  // The writer's, but for the last.
   u64 vni;
   u32 heard_via;
   u32 references;
@@ -254,6 +258,7 @@ struct Adjacency {
   u8 is_ipv6;
   Hop::Kind kind;
   u8 is_dead;
+  u8 is_asbr;  // this PE takes labelled Ethernet
 
   [[nodiscard]] PERCH_FIB_INLINE u32 pe() const { return address.high >> 32; }
 };
@@ -261,15 +266,26 @@ static_assert(sizeof(Adjacency) == 64, "a packet reads one cache line of a neigh
 
 struct PeRecord {
   Nanos known_until;
-  u16 has_routes;
+  u8 has_routes;
+  u8 is_asbr;      // and so has no tunnel to us
   u16 is_leaving;  // a bit for IPv4, and the next for IPv6
   u32 generation;
+};
+
+// An ASBR that may send to the customer. A labelled frame shows no more of its sender than the MAC.
+struct AsbrRecord {
+  u64 mac;
+  u32 address;
+  u32 unused;
+
+  bool operator==(const AsbrRecord&) const = default;
 };
 
 struct TableRecord {
   Ref routes[2];  // tries of GroupRecord: IPv4 and IPv6
   Ref pes;        // trie of PeRecord
   Ref gateways;   // List of the Refs of their Adjacency
+  Ref asbrs;      // List of AsbrRecord
   Ref stations;   // trie; see station_key()
   u32 allows_transit;
 };
@@ -324,7 +340,6 @@ struct alignas(64) VrfRecord {
   Ref pe_subnets;
   Ref public_prefixes[2];
   u32 circuits;  // how many
-  u32 customer;
   u64 local_filter[kLocalFilterWords];
 
   // What has been counted since the writer last read the counters, so that it need not read them all.
@@ -339,6 +354,8 @@ struct alignas(64) VrfRecord {
   alignas(64) Bucket data;
   PuntBuckets punts;                           // what the circuits borrow from
   PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
+
+  u32 customer;  // the writer's
 };
 
 // The kernel takes a customer over from user space flow by flow, so that it overtakes no packet: it goes on

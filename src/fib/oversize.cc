@@ -32,7 +32,7 @@ std::optional<Packet> find_way_back(Memory memory, UserFrame received, const Pac
   Packet error = packet;
   std::swap(error.source, error.destination);
   error.protocol = packet.is_ipv6 != 0 ? 58 : 1;
-  error.is_from_backbone = error.is_fragment = 0;
+  error.is_from_backbone = error.is_from_asbr = error.is_fragment = 0;
   error.traffic_class = kNetworkControl;
   error.service = Service::as_marked;
   error.hop = {};

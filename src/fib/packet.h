@@ -14,10 +14,12 @@ namespace perch::fib {
 inline constexpr u32 kEthernetBytes = 14;
 inline constexpr u32 kIpv4Bytes = 20;
 inline constexpr u32 kIpv6Bytes = 40;
-inline constexpr u32 kTunnelBytes = kIpv4Bytes + 8 + 4;  // MPLS in UDP
+inline constexpr u32 kLabelBytes = 4;
+inline constexpr u32 kTunnelBytes = kIpv4Bytes + 8 + kLabelBytes;  // MPLS in UDP
 inline constexpr u32 kMaxFrameBytes = 9216;
 inline constexpr u16 kEtherIpv4 = 0x0800;
 inline constexpr u16 kEtherIpv6 = 0x86dd;
+inline constexpr u16 kEtherMpls = 0x8847;
 inline constexpr u16 kTunnelPort = 6635;
 inline constexpr u8 kUdp = 17;
 
@@ -62,13 +64,14 @@ struct Packet {
   u8 is_later_fragment;
   u8 is_unusual;  // its flow cannot be told here
   u8 is_from_backbone;
+  u8 is_from_asbr;  // and so in no tunnel
   Key source;
   Key destination;
   u64 extension_headers;  // a bit for each kind
   u64 hash;               // of its flow
   u64 source_mac;
-  u32 ports;  // the first four bytes of TCP, UDP, SCTP or ICMP
-  u32 tunnel_source;
+  u32 ports;          // the first four bytes of TCP, UDP, SCTP or ICMP
+  u32 tunnel_source;  // or the ASBR
   u32 packet_at;
   u32 packet_bytes;
   u32 transport_at;
@@ -82,13 +85,15 @@ struct Packet {
   Ref in;  // a CircuitRecord
   Ref vrf;
   Match route;
-  Hop hop;
+  Hop hops;
+  Hop hop;  // the flow's, of those
 
   // The outcome. All but the first two are only for Verdict::send.
   Verdict verdict;
   Drop drop;
   Service service;
   u8 is_to_backbone;
+  u8 is_to_asbr;
   u8 is_bundled;
   u8 has_sender_moved;  // to another switch; the sandbox should be told
   u16 switch_port;
@@ -103,7 +108,7 @@ struct Packet {
 
 // Of what comes before the IP packet in the frame that is sent, but for VLAN tags.
 PERCH_FIB_INLINE u32 link_header_bytes(const Packet& p) {
-  return kEthernetBytes + (p.is_to_backbone != 0 ? kTunnelBytes : 0);
+  return kEthernetBytes + (p.is_to_asbr != 0 ? kLabelBytes : p.is_to_backbone != 0 ? kTunnelBytes : 0);
 }
 
 template <class T>
@@ -304,6 +309,16 @@ struct Tunnel {
   u32 label_entry;
   u8 traffic_class;
 };
+
+// For labelled Ethernet.
+template <class Frame>
+PERCH_FIB_INLINE bool parse_label(const Frame& frame, const Packet& p, Tunnel& tunnel) {
+  const u8* entry = frame.template peek<kLabelBytes>(kEthernetBytes);
+  if (entry == nullptr) return false;
+  tunnel.room = p.frame_bytes - kEthernetBytes - kLabelBytes;
+  tunnel.label_entry = get<u32>(entry);
+  return true;
+}
 
 // False unless the frame is MPLS in UDP for `address`, and without the label of a PE's probes. One with a UDP
 // checksum needs `bool Frame::has_sound_udp_checksum(u32 ip_at, u32 udp_bytes) const`, which may be false if

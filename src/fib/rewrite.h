@@ -1,7 +1,8 @@
 #pragma once
 
-// The frame that leaves after Verdict::send: an Ethernet header, the tunnel's if it goes to the backbone, and
-// the `packet_bytes` that were at `packet_at`. The caller finds the room, in place or in a copy.
+// The frame that leaves after Verdict::send: an Ethernet header, the tunnel's or a label if it goes to the
+// backbone, and the `packet_bytes` that were at `packet_at`. The caller finds the room, in place or in a
+// copy.
 
 #include "fib/packet.h"
 
@@ -36,7 +37,7 @@ PERCH_FIB_INLINE u32 tunnel_ports(const Packet& p) {
 // For the source port of the VXLAN datagram, as io/datapath/outer_header.h. A fragment leaves by the node's
 // own.
 PERCH_FIB_INLINE u64 outer_flow_hash(const Packet& p) {
-  const bool is_tunnel = p.is_to_backbone != 0;
+  const bool is_tunnel = p.is_to_backbone != 0 && p.is_to_asbr == 0;
   const Key source = is_tunnel ? ipv4_key(p.core_address) : p.source;
   const Key destination = is_tunnel ? ipv4_key(p.pe) : p.destination;
   const u64 ports = is_tunnel ? tunnel_ports(p) : has_ports(p.protocol) ? p.ports : 0;
@@ -52,14 +53,20 @@ PERCH_FIB_INLINE void write_addresses(u8* at, const Packet& p) {
 }
 
 PERCH_FIB_INLINE void write_ether_type(u8* at, const Packet& p) {
-  put<u16>(at, p.is_ipv6 != 0 && p.is_to_backbone == 0 ? kEtherIpv6 : kEtherIpv4);
+  const u16 of_packet = p.is_ipv6 != 0 && p.is_to_backbone == 0 ? kEtherIpv6 : kEtherIpv4;
+  put<u16>(at, p.is_to_asbr != 0 ? kEtherMpls : of_packet);
+}
+
+// kLabelBytes.
+PERCH_FIB_INLINE void write_label(u8* at, const Packet& p) {
+  constexpr u32 kBottomAndTtl = 0x1ff;
+  put<u32>(at, p.hop.number() << 12 | u32{outer_traffic_class(p)} >> 5 << 9 | kBottomAndTtl);
 }
 
 // kTunnelBytes.
 PERCH_FIB_INLINE void write_tunnel(u8* at, const Packet& p) {
   constexpr u32 kDontFragment = 0x4000;
   constexpr u32 kTtlAndProtocol = 64U << 24 | u32{kUdp} << 16;
-  constexpr u32 kBottomAndTtl = 0x1ff;
   const u32 traffic_class = outer_traffic_class(p);
   const u32 first = 0x45U << 24 | traffic_class << 16 | ((kTunnelBytes + p.packet_bytes) & 0xffff);
   const u16 checksum = ~fold_checksum(u64{first} + kDontFragment + kTtlAndProtocol + p.core_address + p.pe);
@@ -67,7 +74,7 @@ PERCH_FIB_INLINE void write_tunnel(u8* at, const Packet& p) {
   put<u64>(at + 8, u64{kTtlAndProtocol | checksum} << 32 | p.core_address);
   put<u64>(at + 16, u64{p.pe} << 32 | tunnel_ports(p));
   put<u32>(at + 24, (kTunnelBytes - kIpv4Bytes + p.packet_bytes) << 16);
-  put<u32>(at + 28, p.hop.number() << 12 | traffic_class >> 5 << 9 | kBottomAndTtl);
+  write_label(at + kTunnelBytes - kLabelBytes, p);
 }
 
 inline constexpr u32 kRewrittenBytes = 12;

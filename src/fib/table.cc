@@ -84,6 +84,7 @@ Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> 
       return no_room();
     adjacencies_.set_neighbour(neighbour, generation_, record_->stations);
     if (is_installed()) adjacencies_.choose_usual_senders(neighbour.circuit);
+    if (neighbour.circuit == circuits_.core_vni()) set_asbrs(circuits_.admitted_asbrs());
   }
   for (const Pe& pe : update.pes) {
     if (pe.known_for > Duration{} && !has_room()) return no_room();
@@ -112,10 +113,9 @@ void Table::set_pe(Time now, const Pe& pe) {
   const auto leaving = static_cast<u16>(pe.is_leaving       ? 3
                                         : pe.leaving_family ? 1 << raw(*pe.leaving_family)
                                                             : 0);
-  const Ref entry =
-      until > now
-          ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes, leaving, generation_})
-          : 0;
+  const Ref entry = until > now ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes,
+                                                        circuits_.is_asbr(pe.address), leaving, generation_})
+                                : 0;
   write_pe(KeyPrefix::of(pe.address), entry);
 }
 
@@ -178,7 +178,8 @@ Hop Table::add_hops(const std::vector<NextHop>& next_hops) {
   if (next_hops.size() == 1) return add(next_hops.front());
   const Ref array = account_.allocate(next_hops.size() * sizeof(Hop));
   std::ranges::transform(next_hops, &account_.at<Hop>(array), add);
-  return {Hop::of(kind, array, next_hops.size()).word | Hop::kMultipath};
+  return {Hop::of(kind, array, next_hops.size()).word | Hop::kMultipath |
+          (next_hops.back().is_backup ? Hop::kHasBackup : 0)};
 }
 
 void Table::release_hops(Hop hops) {
@@ -207,6 +208,7 @@ void Table::install(TableRecord& place, Table* before) {
   }
   publish(place.pes, aside_.pes);
   publish(place.gateways, aside_.gateways);
+  publish(place.asbrs, aside_.asbrs);
   publish(place.stations, aside_.stations);
   publish(place.allows_transit, place.allows_transit & aside_.allows_transit);
   for (const Family family : kFamilies) publish(place.routes[raw(family)], aside_.routes[raw(family)]);
@@ -227,6 +229,8 @@ void Table::uninstall() {
 void Table::refresh() {
   adjacencies_.refresh();
   set_gateways(circuits_.gateways());
+  mark_asbrs();
+  set_asbrs(circuits_.admitted_asbrs());
   if (is_installed()) choose_usual_senders();
 }
 
@@ -239,6 +243,28 @@ void Table::set_gateways(const std::vector<Ipv4Address>& gateways) {
   if (before == 0) return;
   for (const Ref gateway : account_.list<Ref>(before)) adjacencies_.release(gateway);
   account_.retire_list<Ref>(before);
+}
+
+void Table::mark_asbrs() {
+  const std::vector<Ipv4Address> before = std::exchange(marked_asbrs_, circuits_.asbrs());
+  for (const auto* addresses : {&before, &circuits_.asbrs()}) {
+    for (const Ipv4Address address : *addresses) {
+      if (const Ref pe = TrieWriter(account_, record_->pes).get(KeyPrefix::of(address)); pe != 0)
+        publish(account_.at<PeRecord>(pe).is_asbr, circuits_.is_asbr(address));
+    }
+  }
+}
+
+void Table::set_asbrs(const std::vector<Ipv4Address>& asbrs) {
+  std::vector<AsbrRecord> resolved;
+  for (const Ipv4Address asbr : asbrs) {
+    if (const auto neighbour = find_neighbour(circuits_.core_vni(), IpAddress::from(asbr)))
+      resolved.push_back({number_of(neighbour->mac), asbr.value});
+  }
+  const Ref before = record_->asbrs;
+  if (before != 0 && std::ranges::equal(account_.list<AsbrRecord>(before), resolved)) return;
+  publish(record_->asbrs, resolved.empty() ? 0 : account_.add_list(resolved));
+  if (before != 0) account_.retire_list<AsbrRecord>(before);
 }
 
 void Table::begin_overlay() {
@@ -257,6 +283,7 @@ void Table::begin_sweep() {
 
 void Table::begin_freeing() {
   set_gateways({});
+  set_asbrs({});
   begin_overlay();
   begin_sweep();
 }
@@ -283,7 +310,12 @@ bool Table::visit_slice(Ref& root, KeyPrefix& position, size_t& budget, EntryVis
 }
 
 bool Table::sweep_part(size_t& budget) {
-  if (sweeping_ == Sweeping::neighbours) return adjacencies_.sweep(oldest_kept_, record_->stations, budget);
+  if (sweeping_ == Sweeping::neighbours) {
+    const bool is_done = adjacencies_.sweep(oldest_kept_, record_->stations, budget);
+    // A table that is being freed has none, and may have outlived its circuits.
+    if (record_->asbrs != 0) set_asbrs(circuits_.admitted_asbrs());
+    return is_done;
+  }
   if (sweeping_ == Sweeping::group_ids) return sweep_group_ids(budget);
   if (sweeping_ == Sweeping::pes) {
     return visit_slice(record_->pes, swept_to_, budget, [this](const KeyPrefix& address, Ref pe) {

@@ -89,6 +89,8 @@ class Table {
   void release_hops_of(const GroupRecord& group);
   void release_group(Ref ref);
   void set_gateways(const std::vector<Ipv4Address>& gateways);
+  void mark_asbrs();
+  void set_asbrs(const std::vector<Ipv4Address>& asbrs);
   bool visit_slice(Ref& root, KeyPrefix& position, size_t& budget, EntryVisitor visit);
   bool sweep_part(size_t& budget);
   bool sweep_group_ids(size_t& budget);
@@ -116,6 +118,7 @@ class Table {
   TableRecord aside_{};
   TableRecord* record_ = &aside_;  // or its customer's, while it is installed
   size_t routes_ = 0;
+  std::vector<Ipv4Address> marked_asbrs_;  // see PeRecord::is_asbr
 
   uint32_t generation_ = 0;
   absl::btree_map<std::pair<uint32_t, GroupId>, Ref> groups_;  // by generation and id

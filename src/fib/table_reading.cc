@@ -39,6 +39,7 @@ std::vector<NextHop> to_next_hops(Memory memory, Hop hops) {
   std::vector<NextHop> next_hops;
   for (uint32_t i = 0; hops.kind() != Hop::none && i < paths_in(hops); ++i)
     next_hops.push_back(to_next_hop(memory, path_of(memory, hops, i)));
+  if ((hops.word & Hop::kHasBackup) != 0) next_hops.back().is_backup = true;
   return next_hops;
 }
 

@@ -26,6 +26,7 @@ struct NextHop {
   Vni circuit{};
   config::Label label{};
   bool is_internet = false;  // the PE is an Internet gateway, and takes packets only from public prefixes
+  bool is_backup = false;    // only the last of several can be; it takes the flows whose ASBR has failed
 
   auto operator<=>(const NextHop&) const = default;
 };
@@ -81,6 +82,7 @@ struct Neighbour {
   MacAddress mac;
   Ipv4Address via;       // the switch that it was heard on
   bool is_dead = false;  // so no route uses it; the gate keeps that for a replacement, resolved or not
+  bool is_lost = false;  // as an ASBR: it may answer, but the borders have no session with it
 
   bool operator==(const Neighbour&) const = default;
 };

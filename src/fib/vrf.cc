@@ -234,6 +234,10 @@ Lookup Vrf::look_up(Time now, const IpAddress& address, Ipv4Address sender) cons
   return found;
 }
 
+Ipv4Address Vrf::asbr_with(const MacAddress& mac) const {
+  return {fib::asbr_with(fib_.memory(), record_.table.asbrs, number_of(mac))};
+}
+
 std::optional<Neighbour> Vrf::find_neighbour(Vni circuit, const IpAddress& address) const {
   return table_ ? table_->find_neighbour(circuit, address) : std::nullopt;
 }

@@ -91,6 +91,9 @@ class Vrf {
   [[nodiscard]] Lookup look_up(Time now, const IpAddress& address, Ipv4Address sender = {}) const;
 
   // Nothing unless it is resolved.
+  // Zero unless that is the MAC of an ASBR that may send to the customer.
+  [[nodiscard]] Ipv4Address asbr_with(const MacAddress& mac) const;
+
   [[nodiscard]] std::optional<Neighbour> find_neighbour(Vni circuit, const IpAddress& address) const;
 
   // Up to `limit` of the neighbours that are stale, in order.

@@ -18,8 +18,12 @@ struct Exit {
   const routing::NextHop* tunnel = nullptr;  // if to the backbone
   uint32_t flow = 0;
   const routing::NextHop* next_hop = nullptr;
+  bool is_to_asbr = false;  // which takes the label without the tunnel
 
-  [[nodiscard]] size_t overhead() const { return tunnel != nullptr ? wire::kMplsInUdpBytes : 0; }
+  [[nodiscard]] size_t overhead() const {
+    if (tunnel == nullptr) return 0;
+    return is_to_asbr ? wire::kMplsEntryBytes : wire::kMplsInUdpBytes;
+  }
   [[nodiscard]] size_t mtu() const { return interface->mtu - overhead(); }
 
   [[nodiscard]] bool takes_packets_from(const IpAddress& source, const Interfaces& interfaces) const {
@@ -56,9 +60,18 @@ inline bool lead_to_backbone(std::span<const routing::NextHop> next_hops) {
   return !next_hops.empty() && next_hops.front().kind == routing::NextHop::Kind::backbone;
 }
 
-inline const routing::NextHop& next_hop_of_flow(std::span<const routing::NextHop> next_hops, uint64_t hash) {
-  return next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+inline size_t index_of_flow(std::span<const routing::NextHop> next_hops, uint64_t hash) {
+  const bool has_backup = next_hops.size() > 1 && next_hops.back().is_backup;
+  return pick(static_cast<uint32_t>(hash >> 32), next_hops.size() - (has_backup ? 1 : 0));
 }
+
+inline const routing::NextHop& next_hop_of_flow(std::span<const routing::NextHop> next_hops, uint64_t hash) {
+  return next_hops[index_of_flow(next_hops, hash)];
+}
+
+// The flow's own, unless that is an ASBR which has failed and another is not.
+const routing::NextHop& choose_pe(const Interfaces& interfaces, const Neighbours& neighbours,
+                                  std::span<const routing::NextHop> next_hops, uint64_t hash);
 
 inline bool is_leaving_gateway(const routing::NextHop& next, const routing::Table& table, Family family) {
   const routing::KnownPes& pes = table.known_pes();
@@ -72,7 +85,9 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
                                        const IpAddress& destination, uint64_t hash, Exit& exit) {
   using Kind = routing::NextHop::Kind;
   if (next_hops.empty()) return Drop::no_route;
-  const routing::NextHop& next = next_hop_of_flow(next_hops, hash);
+  const routing::NextHop& next = lead_to_backbone(next_hops)
+                                     ? choose_pe(interfaces, neighbours, next_hops, hash)
+                                     : next_hop_of_flow(next_hops, hash);
   exit.next_hop = &next;
   if (next.kind == Kind::discard) return Drop::blackhole;
   if (next.kind == Kind::backbone) {
@@ -83,6 +98,7 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
     exit.neighbour.set(*neighbour);
     exit.tunnel = &next;
     exit.flow = flow;
+    exit.is_to_asbr = interfaces.is_asbr(next.address.v4());
     return std::nullopt;
   }
   // The table may be a moment behind the config, and still name a circuit that is gone.
@@ -98,13 +114,18 @@ inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interface
                                const wire::Hop& hop, Family family, uint8_t traffic_class, size_t size) {
   constexpr uint8_t kLabelTtl = 255;
   if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), size);
-  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
+  const auto type = exit.is_to_asbr ? wire::EtherType::mpls : wire::EtherType::ipv4;
+  Writer room(wire::add_ethernet_frame(out, hop, type, exit.overhead() + size));
   const uint8_t outer_class = wire::transit_class(traffic_class);
-  // The label has room only for the IP precedence, which a gateway to a plain MPLS backbone goes by.
+  // The label has room only for the IP precedence, which a plain MPLS backbone goes by.
   const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl, static_cast<uint8_t>(outer_class >> 5)};
-  Writer headers(room.extend(wire::kMplsInUdpBytes));
-  wire::write_mpls_in_udp(
-      headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, outer_class}, size);
+  Writer headers(room.extend(exit.overhead()));
+  if (exit.is_to_asbr) {
+    wire::write_mpls(headers, entry);
+  } else {
+    wire::write_mpls_in_udp(
+        headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, outer_class}, size);
+  }
   return room.extend(size);
 }
 

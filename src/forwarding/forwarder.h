@@ -76,6 +76,12 @@ class Forwarder {
     return at_gate != nullptr ? at_gate->next_hops : table_.lookup(address);
   }
 
+  // Nothing unless it is resolved.
+  [[nodiscard]] std::optional<MacAddress> mac_on_core(Ipv4Address router) const {
+    const auto hop = links_.neighbours().hop_to(interfaces_->core(), IpAddress::from(router));
+    return hop ? std::optional(hop->to) : std::nullopt;
+  }
+
   // What on_frame() would do. Changes nothing.
   [[nodiscard]] Trace trace(Time now, const wire::Frame& frame, const wire::SwitchMtus& mtus) const;
 

@@ -20,7 +20,7 @@ void GateRoutes::add(Time now, const fib::Lookup& lookup) {
   route = {lookup.prefix, {}, lookup.is_last_route, now};
   for (const fib::NextHop& hop : lookup.next_hops) {
     route.next_hops.push_back({static_cast<routing::NextHop::Kind>(hop.kind), hop.address, hop.circuit,
-                               hop.label, hop.is_internet});
+                               hop.label, hop.is_internet, hop.is_backup});
   }
 }
 

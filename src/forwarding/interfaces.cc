@@ -1,5 +1,6 @@
 #include "forwarding/interfaces.h"
 
+#include "config/asbrs.h"
 #include "wire/nd.h"
 
 namespace perch::forwarding {
@@ -75,6 +76,10 @@ Interfaces::Interfaces(std::shared_ptr<const config::Packed> config)
     if (!core_routers_.empty() && !is_core_router(reflector)) core_routers_.push_back(reflector);
     configured_pes_.push_back({reflector.value, UINT32_MAX});
   }
+  asbrs_ = config::asbrs_of(site);
+  admitted_asbrs_ = config::asbrs_that_may_send(config_->outline());
+  used_asbrs_ = config::asbrs_that_may_receive(config_->outline());
+  core_routers_.insert(core_routers_.end(), asbrs_.begin(), asbrs_.end());
   for (const Prefix& sources : config_->outline().customer.vpn.tunnel_sources) {
     const auto mask = static_cast<uint32_t>(
         ~(uint64_t{UINT32_MAX} >> std::min(sources.length, address_bits(Family::ipv4))));

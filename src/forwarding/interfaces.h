@@ -79,10 +79,17 @@ class Interfaces {
   // Or the routers before and after us would split the same flows the same way.
   [[nodiscard]] uint64_t flow_salt() const { return core_address_.value; }
 
-  // A gateway or, where there are gateways, a reflector.
+  // A gateway, an ASBR or, where there are gateways, a reflector.
   [[nodiscard]] bool is_core_router(Ipv4Address address) const {
     return std::ranges::count(core_routers_, address) != 0;
   }
+
+  // Whether that PE takes labelled Ethernet.
+  [[nodiscard]] bool is_asbr(Ipv4Address address) const { return std::ranges::count(asbrs_, address) != 0; }
+  // Those that may send it to this customer.
+  [[nodiscard]] std::span<const Ipv4Address> admitted_asbrs() const { return admitted_asbrs_; }
+  // Those to which its routes may lead.
+  [[nodiscard]] std::span<const Ipv4Address> used_asbrs() const { return used_asbrs_; }
 
   // A reflector, or an address in `vpn.tunnel_sources`.
   [[nodiscard]] bool is_configured_pe(Ipv4Address address) const {
@@ -176,6 +183,9 @@ class Interfaces {
   config::Label label_;
   Vni core_vni_;
   absl::InlinedVector<Ipv4Address, 4> core_routers_;
+  std::vector<Ipv4Address> asbrs_;
+  std::vector<Ipv4Address> admitted_asbrs_;
+  std::vector<Ipv4Address> used_asbrs_;
   absl::InlinedVector<Ipv4Range, 2> configured_pes_;
   std::vector<Local> local_;                  // in AddressOrder
   std::vector<MultihopPeer> multihop_peers_;  // likewise

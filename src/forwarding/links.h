@@ -113,6 +113,7 @@ class Links {
     doubted_pes_.poll(now, doubted, in_table, *interfaces_, neighbours_, out);
   }
   [[nodiscard]] const DoubtedPes& doubted_pes() const { return doubted_pes_; }
+  void set_lost_asbrs(std::vector<Ipv4Address> asbrs) { neighbours_.set_lost_asbrs(std::move(asbrs)); }
 
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now);

@@ -98,6 +98,9 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
     for (const Ipv4Address address : *addresses) name(&interfaces.core(), IpAddress::from(address));
   }
+  for (const auto asbrs : {interfaces.admitted_asbrs(), interfaces.used_asbrs()}) {
+    for (const Ipv4Address asbr : asbrs) name(&interfaces.core(), IpAddress::from(asbr));
+  }
   for (const config::BorderPeer& peer : border_peers(config)) {
     if (is_adjacent(peer, config.site.core)) name(&interfaces.core(), IpAddress::from(peer.address));
   }
@@ -345,11 +348,18 @@ void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) 
 }
 
 void Neighbours::set_blocked_gateways(std::vector<Ipv4Address> gateways) {
-  if (gateways == blocked_gateways_) return;
-  blocked_gateways_ = std::move(gateways);
+  set_marked(blocked_gateways_, std::move(gateways));
+}
+
+void Neighbours::set_lost_asbrs(std::vector<Ipv4Address> asbrs) { set_marked(lost_asbrs_, std::move(asbrs)); }
+
+void Neighbours::set_marked(std::vector<Ipv4Address>& marked, std::vector<Ipv4Address> on_core) {
+  if (on_core == marked) return;
+  marked = std::move(on_core);
   const Interface& core = interfaces_->core();
   for (const Neighbour& neighbour : on(core)) {
-    if (neighbour.configured && neighbour.resolved) log_change(core, neighbour);
+    if ((neighbour.configured || interfaces_->is_asbr(neighbour.address.v4())) && neighbour.resolved)
+      log_change(core, neighbour);
   }
 }
 

@@ -3,10 +3,10 @@
 // ARP and IPv6 neighbour discovery, over one table.
 //
 // Forwarding must not wait for either, and cannot tell us which entries it uses. So whoever the config names
-// (BGP neighbours, static next hops, DHCP servers, reflectors, gateways) is asked for from the start, and
-// every entry is asked again and again: first directly, then by broadcast in case it has moved. A configured
-// neighbour or a next hop that does not answer keeps its last known MAC, and is reported dead; any other is
-// forgotten.
+// (BGP neighbours, static next hops, DHCP servers, reflectors, gateways, ASBRs) is asked for from the start,
+// and every entry is asked again and again: first directly, then by broadcast in case it has moved. A
+// configured neighbour or a next hop that does not answer keeps its last known MAC, and is reported dead; any
+// other is forgotten.
 
 #include <absl/functional/function_ref.h>
 
@@ -92,6 +92,12 @@ class Neighbours {
     return on_core.resolved && !on_core.is_silent() && !is_blocked_gateway(on_core);
   }
 
+  // The ASBRs with which the borders have no session, whether or not they answer.
+  void set_lost_asbrs(std::vector<Ipv4Address> asbrs);
+  [[nodiscard]] bool is_lost_asbr(const Neighbour& on_core) const {
+    return std::ranges::count(lost_asbrs_, on_core.address.v4()) != 0;
+  }
+
   // BFD says that the neighbour is gone. Asks for it once, and takes it for dead if only others answer.
   void verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address);
 
@@ -159,7 +165,7 @@ class Neighbours {
   void fields(Archive& a) {
     a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, changed_, random_,
       last_frame_at_, liveness_changed_);
-    a.advisory(blocked_gateways_);
+    a.advisory(blocked_gateways_, lost_asbrs_);
     a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
@@ -182,6 +188,7 @@ class Neighbours {
   void count_request(Time now, const Interface& on, Neighbour& neighbour);
   void set_unanswered(const Interface& on, Neighbour& neighbour, uint8_t requests);
   void log_change(const Interface& on, const Neighbour& neighbour);
+  void set_marked(std::vector<Ipv4Address>& marked, std::vector<Ipv4Address> on_core);
   [[nodiscard]] Duration refresh_interval(const Interface& on, const Neighbour& neighbour) const;
   void announce_changes(Time now, const Interfaces& after);
   void announce_slice(Time now, wire::FrameSink& out);
@@ -200,6 +207,7 @@ class Neighbours {
   Time last_frame_at_{};
   bool liveness_changed_ = false;  // since take_dead_next_hops()
   std::vector<Ipv4Address> blocked_gateways_;
+  std::vector<Ipv4Address> lost_asbrs_;
   uint64_t version_ = 0;
   uint64_t changes_ = 0;
   routing::FibLog* fib_log_ = nullptr;

@@ -74,6 +74,7 @@ Passage::Outcome Passage::receive() {
     case wire::EtherType::arp:
       return receive_arp(ethernet->payload);
     case wire::EtherType::mpls:
+      return receive_from_asbr(*ethernet);
     case wire::EtherType::mpls_multicast:
       return Drop::labelled;
     case wire::EtherType::loopback:
@@ -148,12 +149,7 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
     is_tunnelled_probe_ = true;
     return deliver(*probe);
   }
-  return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload, packet.traffic_class)
-                                             : Drop::bad_checksum;
-}
-
-// The backbone is one hop to the customer, so the label's TTL is ignored (RFC 3443's pipe model).
-Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) {
+  if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
   enter(Stage::label);
   // A trace is told only of the inner packet, and takes its PE for a known one.
   const bool is_known_to_gate =
@@ -161,6 +157,23 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) 
   if (trace_ == nullptr && !is_known_to_gate &&
       !is_known_pe(now_, tunnel_source_, interfaces_, forwarder_.table_))
     return Drop::unknown_pe;
+  return receive_labelled(udp->payload, packet.traffic_class);
+}
+
+Passage::Outcome Passage::receive_from_asbr(const wire::EthernetFrame& ethernet) {
+  if (!in_->core || ethernet.destination.is_multicast()) return Drop::labelled;
+  enter(Stage::label);
+  for (const Ipv4Address asbr : interfaces_.admitted_asbrs()) {
+    if (forwarder_.mac_on_core(asbr) != sender_) continue;
+    tunnel_source_ = asbr;
+    return receive_labelled(ethernet.payload, 0);
+  }
+  return Drop::labelled;
+}
+
+// The backbone is one hop to the customer, so the label's TTL and class are ignored (the short pipe model of
+// RFC 3443 and RFC 3270).
+Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) {
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
   const config::Label label{mpls->label};

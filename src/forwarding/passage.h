@@ -12,7 +12,7 @@
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from a known
-// PE and under our label, and never by a route of another VPN than its sender's; see
+// PE or an admitted ASBR, under our label, and never by a route of another VPN than its sender's; see
 // between_pes.h.
 
 #include "forwarding/forwarder.h"
@@ -67,6 +67,7 @@ class Passage {
   Outcome receive_nd(const wire::IpPacket& packet);
   Outcome answer_mld_query(const wire::MldQuery& query);
   Outcome receive_from_core(const wire::IpPacket& packet);
+  Outcome receive_from_asbr(const wire::EthernetFrame& ethernet);
   Outcome receive_labelled(Bytes labelled, uint8_t outer_class);
   Outcome deliver(const wire::IpPacket& packet);
   Outcome deliver_udp(const wire::IpPacket& packet);
@@ -120,7 +121,7 @@ class Passage {
   bool tunnelled_ = false;           // the packet in hand came from under our label
   bool is_tunnelled_probe_ = false;  // of another PE, and no part of the VPN
   bool is_from_internet_ = false;    // that was the label of our public prefixes
-  Ipv4Address tunnel_source_;
+  Ipv4Address tunnel_source_;        // or the ASBR
   Referral referral_;
 };
 

@@ -23,7 +23,8 @@ std::vector<fib::NextHop> to_fib(std::span<const routing::NextHop> next_hops) {
                 raw(From::neighbour) == raw(To::neighbour) && raw(From::backbone) == raw(To::backbone));
   std::vector<fib::NextHop> converted;
   for (const routing::NextHop& hop : next_hops.first(std::min(next_hops.size(), fib::kMaxNextHops)))
-    converted.push_back({static_cast<To>(hop.kind), hop.address, hop.circuit, hop.label, hop.is_internet});
+    converted.push_back(
+        {static_cast<To>(hop.kind), hop.address, hop.circuit, hop.label, hop.is_internet, hop.is_backup});
   return converted;
 }
 
@@ -40,8 +41,8 @@ fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
   if (known == nullptr || !known->resolved)
     return {.circuit = key.circuit, .address = key.address, .is_dead = is_dead};
   const bool is_silent_gateway = on->core && !links.neighbours().is_working_gateway(*known);
-  return {key.circuit, key.address, is_silent_gateway ? State::silent : State::reachable,
-          known->mac,  known->via,  is_dead};
+  return {key.circuit, key.address, is_silent_gateway ? State::silent : State::reachable, known->mac,
+          known->via,  is_dead,     on->core && links.neighbours().is_lost_asbr(*known)};
 }
 
 fib::Pe read_pe(const FibSource& source, Ipv4Address address) {

@@ -145,6 +145,9 @@ std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& sourc
     return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, others.front()).next_hops;
   }
   if (!lead_to_backbone(best)) return best;
+  // All ASBRs lead to one core, and nothing shows which of its PEs the packet is from.
+  const auto is_asbr = [this](const routing::NextHop& hop) { return interfaces_.is_asbr(hop.address.v4()); };
+  if (interfaces_.is_asbr(tunnel_source_) && std::ranges::all_of(best, is_asbr)) return best;
   const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
   if (sender != best.end()) return {sender, 1};
   // answer() keeps these to the Internet, where any gateway will do.

@@ -11,9 +11,11 @@
 
 namespace perch::forwarding {
 
+// An ASBR is no end of a tunnel, whatever routes lead to it.
 inline bool is_known_pe(Time now, Ipv4Address source, const Interfaces& interfaces,
                         const routing::Table& table) {
-  return interfaces.is_configured_pe(source) || table.known_pes().contains(now, source);
+  return interfaces.is_configured_pe(source) ||
+         (table.known_pes().contains(now, source) && !interfaces.is_asbr(source));
 }
 
 // The config vouches for it, and no route leads to it.

@@ -34,7 +34,8 @@ PERCH_INLINED int admit(Context* context, DecisionWords* words) {
   if (!memory) return static_cast<int>(Verdict::punt);
   const InnerFrame<Context> frame{context};
   const fib::Guess guess = fib::guess_at(frame, packet_in(words));
-  perch_fetch_ahead(guess.own_mac, guess.destination, guess.pe, packet_in(words).vni, packet_in(words).lane);
+  perch_fetch_ahead(guess.own_mac << 1 | guess.is_labelled, guess.destination, guess.pe, packet_in(words).vni,
+                    packet_in(words).lane);
   fib::classify(memory, frame, packet_in(words));
   return static_cast<int>(fib::admit(memory, frame, packet_in(words)));
 }
@@ -166,7 +167,12 @@ template <class Hook>
 PERCH_INLINED bool rewrite_payload(const Hook& hook, uint32_t offset, const Packet& p) {
   constexpr uint32_t kPacketAt = sizeof(uint16_t);
   uint8_t* type = nullptr;
-  if (p.is_to_backbone != 0) {
+  if (p.is_to_asbr != 0) {
+    type = bytes_at<kPacketAt + fib::kLabelBytes + fib::kRewrittenBytes>(hook.context, offset);
+    if (type == nullptr) return false;
+    fib::write_label(type + kPacketAt, p);
+    fib::rewrite_ip(type + kPacketAt + fib::kLabelBytes, p);
+  } else if (p.is_to_backbone != 0) {
     type = bytes_at<kPacketAt + fib::kTunnelBytes + fib::kRewrittenBytes>(hook.context, offset);
     if (type == nullptr) return false;
     fib::write_tunnel(type + kPacketAt, p);

@@ -121,10 +121,21 @@ PERCH_INLINED fib::Match fill_cache(const Tables& /*memory*/, const Packet& p, R
   return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
 }
 
+// It can take only five arguments, so the first is the MAC << 1, and whether the frame is labelled.
 PERCH_GLOBAL_FUNCTION int perch_fetch_ahead(uint64_t own_mac, uint32_t destination, uint32_t pe, uint64_t vni,
                                             uint32_t lane) {
-  if (const Tables memory; memory) fib::fetch_ahead(memory, {own_mac, destination, pe}, vni, lane);
+  if (const Tables memory; memory)
+    fib::fetch_ahead(memory, {own_mac >> 1, destination, pe, (own_mac & 1) != 0}, vni, lane);
   return 0;
+}
+
+PERCH_GLOBAL_FUNCTION uint32_t perch_asbr_with(uint32_t asbrs, uint64_t mac) {
+  const Tables memory;
+  return memory ? fib::asbr_with(memory, asbrs, mac) : 0;
+}
+
+PERCH_INLINED uint32_t asbr_with(const Tables& /*memory*/, Ref asbrs, uint64_t mac) {
+  return perch_asbr_with(asbrs, mac);
 }
 
 // Linux 6.1 refuses a function that may take over 8,192 branches.
@@ -188,6 +199,15 @@ PERCH_INLINED Ref other_gateway(const Tables& /*memory*/, Ref gateways, uint32_t
   return perch_other_gateway(gateways, first);
 }
 
+PERCH_GLOBAL_FUNCTION uint64_t perch_other_path(uint64_t hops, uint32_t first) {
+  const Tables memory;
+  return memory ? fib::other_path(memory, {hops}, first).word : 0;
+}
+
+PERCH_INLINED fib::Hop other_path(const Tables& /*memory*/, fib::Hop hops, uint32_t first) {
+  return {perch_other_path(hops.word, first)};
+}
+
 // User space makes bundles and outer fragments, and its sockets make the kernel resolve a next hop.
 PERCH_GLOBAL_FUNCTION int perch_can_send(DecisionWords* words) {
   if (words == nullptr) return 0;
@@ -199,6 +219,8 @@ PERCH_GLOBAL_FUNCTION int perch_can_send(DecisionWords* words) {
   // The device would look for the headers where they were.
   const int growth = growth_of(p);
   if (growth != 0 && (is_gso || decision.is_checksum_left_to_device != 0)) return 0;
+  // A VLAN tag is as long as a label.
+  if (is_gso && (p.is_from_asbr | p.is_to_asbr) != 0) return 0;
   const NextHop* hop = &own->next_hops[Uplink::first_slot(p.switch_address)];
   for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
     if (tried++ == Uplink::kSlotsTried) return 0;

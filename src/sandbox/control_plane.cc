@@ -83,6 +83,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   uint32_t run(const Input& input) {
     std::visit([this](const auto& held) { on(held); }, input);
     if (speaker_.awaits_next_hops()) review_static_bfd();
+    if (!links_.interfaces()->used_asbrs().empty()) links_.set_lost_asbrs(speaker_.lost_asbrs());
     digest_last_frame();
     return backbone_prefixes_;
   }

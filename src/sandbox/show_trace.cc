@@ -135,18 +135,23 @@ config::Label arriving_label(const Routes& routes, const Interfaces& interfaces,
 Buffer make_frame(const Routes& routes, const Interfaces& interfaces, const Specimen& specimen) {
   const bool labelled = specimen.in->core;
   const Family family = specimen.header.family();
-  Buffer frame(wire::kEthernetHeaderBytes + (labelled ? wire::kMplsInUdpBytes : 0) + specimen.size);
+  const Ipv4Address pe = sending_pe(routes, specimen.header.source);
+  const bool is_from_asbr = labelled && interfaces.is_asbr(pe);
+  const size_t overhead = is_from_asbr ? wire::kMplsEntryBytes : labelled ? wire::kMplsInUdpBytes : 0;
+  Buffer frame(wire::kEthernetHeaderBytes + overhead + specimen.size);
   Writer out(frame);
   MacAddress sender = interfaces.mac();
   sender.octets.back() ^= 1;  // any but ours
+  if (is_from_asbr) sender = routes.forwarder.mac_on_core(pe).value_or(sender);
   const bool is_broadcast = !labelled && specimen.header.destination == wire::kLimitedBroadcast;
-  wire::write_ethernet(out, {is_broadcast ? MacAddress::broadcast() : interfaces.mac(), sender,
-                             wire::ether_type(labelled ? Family::ipv4 : family)});
-  if (labelled) {
-    wire::write_mpls_in_udp(out,
-                            {.source = sending_pe(routes, specimen.header.source),
-                             .destination = interfaces.core_address(),
-                             .entry = {raw(arriving_label(routes, interfaces, specimen.header.source))}},
+  wire::write_ethernet(
+      out, {is_broadcast ? MacAddress::broadcast() : interfaces.mac(), sender,
+            is_from_asbr ? wire::EtherType::mpls : wire::ether_type(labelled ? Family::ipv4 : family)});
+  const wire::MplsEntry entry{raw(arriving_label(routes, interfaces, specimen.header.source))};
+  if (is_from_asbr) {
+    wire::write_mpls(out, entry);
+  } else if (labelled) {
+    wire::write_mpls_in_udp(out, {.source = pe, .destination = interfaces.core_address(), .entry = entry},
                             specimen.size);
   }
   const size_t payload_bytes = specimen.size - wire::ip_header_bytes(family);
@@ -201,10 +206,7 @@ class Narrator {
         return fmt::format("{} bytes on {}, {}", packet_.bytes.size(), in_.name(), config::describe(in_.vni));
       case Stage::label:
         return fmt::format("under the sandbox's label, {}{}",
-                           raw(arriving_label(routes_, interfaces_, packet_.source)),
-                           sending_pe(routes_, packet_.source) == Ipv4Address{}
-                               ? ", if a known PE sends it: no route leads back to one"
-                               : "");
+                           raw(arriving_label(routes_, interfaces_, packet_.source)), describe_sender());
       case Stage::local:
         return fmt::format("{} is the sandbox's own", packet_.destination);
       case Stage::dhcp_relay:
@@ -244,6 +246,16 @@ class Narrator {
                            trace_.sent.empty() ? "would have to be asked for" : "is known");
     }
     return {};
+  }
+
+  [[nodiscard]] std::string describe_sender() const {
+    const Ipv4Address pe = sending_pe(routes_, packet_.source);
+    if (pe == Ipv4Address{}) return ", if a known PE sends it: no route leads back to one";
+    if (!interfaces_.is_asbr(pe)) return {};
+    if (std::ranges::count(interfaces_.admitted_asbrs(), pe) == 0)
+      return fmt::format(", from ASBR {}, which is not sent this customer's routes", pe);
+    return fmt::format(", from ASBR {}{}", pe,
+                       routes_.forwarder.mac_on_core(pe) ? "" : ", which has not answered ARP");
   }
 
   static std::string describe_rate(const Interface& circuit, Direction direction) {
@@ -304,12 +316,15 @@ class Narrator {
     using Kind = routing::NextHop::Kind;
     if (!trace_.next_hop) return {};
     const routing::NextHop& next = *trace_.next_hop;
-    std::string text = next.kind == Kind::discard     ? ", which discards"
-                       : next.kind == Kind::connected ? ", connected"
-                       : next.kind == Kind::backbone
-                           ? fmt::format(", to PE {} under label {}", next.address, raw(next.label))
-                           : fmt::format(", via {}", next.address);
-    const size_t choices = route().next_hops.size();
+    std::string text =
+        next.kind == Kind::discard     ? ", which discards"
+        : next.kind == Kind::connected ? ", connected"
+        : next.kind == Kind::backbone
+            ? fmt::format(", to {} {} under label {}", interfaces_.is_asbr(next.address.v4()) ? "ASBR" : "PE",
+                          next.address, raw(next.label))
+            : fmt::format(", via {}", next.address);
+    if (next.is_backup) return text + " (the backup)";
+    const auto choices = std::ranges::count(route().next_hops, false, &routing::NextHop::is_backup);
     return choices > 1 ? fmt::format("{} (this flow's, of {} next hops)", text, choices) : text;
   }
 
@@ -317,8 +332,10 @@ class Narrator {
   [[nodiscard]] json describe(wire::Port port, Bytes frame) const {
     const Interface& on = *interfaces_.find(port.vni);
     const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
-    const wire::IpPacket packet =
-        wire::parse_ip(on.core ? ethernet.payload.subspan(wire::kMplsInUdpBytes) : ethernet.payload).value();
+    const bool is_tunnel = on.core && ethernet.type != wire::EtherType::mpls;
+    const wire::IpPacket packet = (is_tunnel ? wire::parse_ip(ethernet.payload.subspan(wire::kMplsInUdpBytes))
+                                             : wire::parse_ip_or_labelled(ethernet))
+                                      .value();
     json row{{"circuit", on.name()},
              {"source", to_string(packet.source)},
              {"destination", to_string(packet.destination)},
@@ -326,7 +343,8 @@ class Narrator {
              {"dscp", packet.traffic_class >> 2},
              {"size", packet.bytes.size()}};
     config::add_circuit_key(row, port.vni);
-    if (on.core) row["tunnel_dscp"] = wire::traffic_class_of(ethernet.payload) >> 2;
+    if (is_tunnel) row["tunnel_dscp"] = wire::traffic_class_of(ethernet.payload) >> 2;
+    if (on.core && !is_tunnel) row["label_class"] = wire::parse_mpls(ethernet.payload).value().traffic_class;
     if (trace_.drop || trace_.stages.back() == Stage::local) {
       row["icmp"] = wire::describe(packet.family(), wire::parse_icmp(packet).value().kind);
     } else {

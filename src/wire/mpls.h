@@ -2,6 +2,7 @@
 
 // A label stack entry (RFC 3032), and MPLS in UDP over IPv4 (RFC 7510).
 
+#include "wire/ip_frame.h"
 #include "wire/udp.h"
 
 namespace perch::wire {
@@ -28,6 +29,13 @@ inline std::optional<MplsPacket> parse_mpls(Bytes bytes) {
   return MplsPacket{
       {word >> 12, static_cast<uint8_t>(word), static_cast<uint8_t>(word >> 9 & 7), (word & 0x100) != 0},
       in.rest()};
+}
+
+// The packet of a frame, also from under a label. A stack has none.
+inline std::optional<IpPacket> parse_ip_or_labelled(const EthernetFrame& frame) {
+  if (frame.type != EtherType::mpls) return parse_ip(frame);
+  const auto mpls = parse_mpls(frame.payload);
+  return mpls && mpls->bottom ? parse_ip(mpls->payload) : std::nullopt;
 }
 
 inline void write_mpls(Writer& out, const MplsEntry& entry) {

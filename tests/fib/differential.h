@@ -7,7 +7,9 @@
 
 #include <fmt/ranges.h>
 
+#include "config/asbrs.h"
 #include "fib/rewrite.h"
+#include "fib/table.h"
 #include "forwarding/forwarder.h"
 #include "forwarding/publisher.h"
 #include "io/datapath/outer_header.h"
@@ -29,6 +31,9 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                                   i < kRouters ? routing::Protocol::ebgp : routing::Protocol::ibgp,
                                   {routing::Policy::accept_all()});
     }
+    routing::ImportRules from_asbrs{routing::Policy::accept_all()};
+    for (const Ipv4Address asbr : kAsbrs) from_asbrs.asbrs.push_back({asbr, {kTarget}});
+    border_ = table_.add_peer(IpAddress::from({0x64400004}), routing::Protocol::ibgp, from_asbrs);
     const Grantor owner = fib_.add_grantor();
     fib_.renew(owner, kNever);
     vrf_->set_lease({{{{owner, owner}}}});
@@ -58,6 +63,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
 
  private:
   static constexpr size_t kRouters = 3;
+  static constexpr std::array kSides{"circuit", "tunnel", "ASBR"};
 
   void on_segment(Vni /*circuit*/, const wire::IpPacket& /*packet*/) override {}
   void on_resolved(Vni /*circuit*/, const IpAddress& /*neighbour*/) override {}
@@ -74,7 +80,9 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     if (kind < 17) return change_route();
     if (kind < 28) return hear_neighbour();
     if (kind == 28) return pass(any_.among<Duration>({1ms, 1s, 40s, 130s}));
-    if (kind == 29) return publisher_.reset();
+    if (kind == 29 && any_.one_in(2)) return publisher_.reset();
+    if (kind == 29)
+      return links_.set_lost_asbrs({kAsbrs.begin() + any_.below(kAsbrs.size() + 1), kAsbrs.end()});
     if (kind == 30) {
       mtus_.set(kOtherSwitch, any_.among({1450, 9000}));
       return fib_.set_switch_mtus(mtus_);
@@ -92,6 +100,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                               : prefixes_[any_.below(prefixes_.size())];
     const size_t peer = any_.below(peers_.size());
     table_.set_time(now_);
+    if (any_.one_in(6)) return announce_by_asbrs(prefix);
     if (any_.one_in(4)) {
       table_.withdraw(peers_[peer], {}, {&prefix, 1});
       return;
@@ -111,6 +120,18 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     if (const Prefix everything{{prefix.family()}}; any_.one_in(3))
       table_.announce(peers_[peer], via, attributes, {&everything, 1});
     table_.set_leaving(via.next_hop.address.v4(), {any_.one_in(2), any_.one_in(2)});
+  }
+
+  // Of equal cost, or one as the other's backup.
+  void announce_by_asbrs(const Prefix& prefix) {
+    for (const Ipv4Address asbr : kAsbrs) {
+      const routing::Via via{.rd = config::rd_by_way_of(asbr, {}),
+                             .next_hop = {routing::NextHop::Kind::backbone, IpAddress::from(asbr), kCore,
+                                          config::Label{200U + any_.byte()}}};
+      routing::Attributes attributes{.local_pref = any_.among<uint32_t>({100, 200})};
+      attributes.add(kTarget);
+      table_.announce(border_, via, attributes, {&prefix, 1});
+    }
   }
 
   void hear_neighbour() {
@@ -201,11 +222,11 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   // As does the I/O node. False if it drops the frame.
   static bool take_outer_mark(uint8_t outer_class, Buffer& frame) {
     const auto ethernet = wire::parse_ethernet(frame);
-    const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+    const auto packet = ethernet ? wire::parse_ip_or_labelled(*ethernet) : std::nullopt;
     if (!packet) return true;
     const auto marked = wire::decapsulated_class(outer_class, packet->traffic_class);
     if (marked && marked != packet->traffic_class)
-      wire::set_traffic_class(MutableBytes(frame).subspan(kEthernetBytes), *marked);
+      wire::set_traffic_class(MutableBytes(frame).subspan(packet->bytes.data() - frame.data()), *marked);
     return marked.has_value();
   }
 
@@ -254,8 +275,10 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     test::Sent marked = frame;
     verdict_.reset();
     counted_on_ = frame.port.vni;
-    if (is_admitted(frame.port) && take_outer_mark(outer_class, marked.bytes))
-      std::ignore = forwarder_.on_frame(now_, marked.frame(), *this);
+    // A labelled frame may deserve a drop for its sender or label as well.
+    if (!take_outer_mark(outer_class, marked.bytes))
+      return packet.verdict == Verdict::send ? "the gate forwarded what cannot carry its mark" : "";
+    if (is_admitted(frame.port)) std::ignore = forwarder_.on_frame(now_, marked.frame(), *this);
     if (!forwarder_.waiting().empty()) verdict_ = wire::Verdict{raw(Drop::unresolved)};
     forwarder_.forget_waiting();
     const std::vector<test::Sent> sent = sent_.take();
@@ -284,9 +307,12 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                             reason == to_string(forwarding::Drop{raw(packet.drop)});
       return is_alike ? "" : fmt::format("the gate dropped for {}, but {}", reason, sandbox);
     }
+    if (const auto hops = to_next_hops(fib_.memory(), packet.hops);
+        hops.back().is_backup && hops.back().address.v4().value == packet.pe)
+      ++outcomes["to a backup"];
     ++outcomes[fmt::format("IPv{} from {} to {}", packet.is_ipv6 != 0 ? 6 : 4,
-                           packet.is_from_backbone != 0 ? "core" : "circuit",
-                           packet.is_to_backbone != 0 ? "core" : "circuit")];
+                           kSides.at(packet.is_from_backbone + packet.is_from_asbr),
+                           kSides.at(packet.is_to_backbone + packet.is_to_asbr))];
     return is_forwarded ? compare_sent(received, packet, sent[0]) : "the gate forwarded, but " + sandbox;
   }
 
@@ -312,6 +338,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   routing::FibLog log_;
   routing::Table table_;
   std::array<routing::PeerId, 2 * kRouters> peers_{};
+  routing::PeerId border_{};
   std::vector<Prefix> prefixes_;
   forwarding::Links links_{std::make_shared<config::Packed>(config_), 1};
   forwarding::Forwarder forwarder_{links_, table_};

@@ -17,7 +17,7 @@ TEST(FastPath, DoesWhatTheSandboxWouldWithEveryKindOfPacket) {
     ASSERT_EQ(differential.run(), "") << "seed " << seed;
     for (const auto& [outcome, times] : differential.outcomes) outcomes[outcome] += times;
   }
-  constexpr size_t kPuntAndWaysToForward = 1 + 2 * 2 * 2;
+  constexpr size_t kPuntAndWaysToForward = 1 + 2 * 3 * 3 + 1;
   EXPECT_EQ(outcomes.size(), kPuntAndWaysToForward + kDropSlots - std::ranges::count(kDropNames, ""))
       << testing::PrintToString(outcomes);
 }

@@ -69,6 +69,9 @@ class Choices {
 inline constexpr Vni kCore{1};
 inline constexpr config::ExtendedCommunity kTarget{0x0002fbf400000007};
 
+// In some configs; they may be gateways too.
+inline constexpr std::array<Ipv4Address, 2> kAsbrs{{{0x64400001}, {0x64400002}}};
+
 // All are in one VNI, so that only their tags tell them apart.
 inline constexpr std::array<CircuitKey, Choices::kCircuits> kCircuitKeys{
     kWest, circuit_key(vni_of(kWest), 7), circuit_key(vni_of(kWest), 7, 20, VlanProtocol::dot1ad)};
@@ -98,8 +101,15 @@ inline config::Router choose_config(Choices& any) {
   if (any.one_in(2)) core.remote_subnets = {test::prefix("203.0.113.0/31")};
   router.site.reflectors = {{0x64400003}};
   router.site.borders.emplace().addresses = {{0x64400004}, {0x64400005}};
+  for (const Ipv4Address asbr : kAsbrs) {
+    if (any.one_in(3)) continue;
+    const config::ExtendedCommunity target{raw(kTarget) + (any.one_in(6) ? 1 : 0)};
+    router.site.borders->peers.push_back(
+        {.address = asbr, .role = config::PeerRole::asbr, .asn = 64600, .targets = {{target, target}}});
+  }
   config::Customer& customer = router.customer;
-  customer.vpn.import_targets = {kTarget};
+  customer.vpn.import_targets = customer.vpn.export_targets = {kTarget};
+  customer.vpn.external = !any.one_in(6);
   for (int count = any.byte() % 4; count > 0; --count)
     customer.public_prefixes.push_back(any.prefix(any.family()));
   if (any.one_in(3)) customer.vpn.tunnel_sources = {test::prefix("203.0.113.2/31")};
@@ -172,10 +182,14 @@ inline Buffer choose_packet(Choices& any, Family family, bool is_quoted = false)
   return packet;
 }
 
+inline wire::MplsEntry choose_label(Choices& any) {
+  return {any.one_in(6) ? 101U + any.one_in(4) : 100U, any.byte(), static_cast<uint8_t>(any.below(8)),
+          !any.one_in(40)};
+}
+
 inline Buffer choose_tunnel(Choices& any, const Buffer& inner) {
   const Ipv4Address own = config_of(1).customer.identity.address.value();
-  const wire::MplsEntry label{.label = any.one_in(6) ? 101U + any.one_in(4) : 100U,
-                              .bottom = !any.one_in(40)};
+  const wire::MplsEntry label = choose_label(any);
   const wire::MplsInUdp tunnel{any.pe(), own, 1, label, static_cast<uint8_t>(any.one_in(4) ? any.byte() : 0)};
   Buffer bytes(kTunnelBytes + inner.size());
   Writer out(bytes);
@@ -203,7 +217,9 @@ inline test::Sent choose_frame(Choices& any) {
   const Vni vni = any.one_in(3) ? kCore : kCircuitKeys[any.below(Choices::kCircuits)];
   const wire::Hop hop{{vni, any.its_switch()}, test::mac(0xa0 + any.below(4)), test::mac(1)};
   const Buffer packet = choose_packet(any, any.family());
-  test::Sent frame = test::frame_of(hop, vni == kCore ? choose_tunnel(any, packet) : packet);
+  test::Sent frame = any.one_in(vni == kCore ? 3 : 50)
+                         ? test::labelled_frame(hop, choose_label(any), packet)
+                         : test::frame_of(hop, vni == kCore ? choose_tunnel(any, packet) : packet);
   add_tags(any, frame);
   if (any.one_in(12)) {
     const size_t at = any.below(std::min<size_t>(frame.bytes.size(), 100));

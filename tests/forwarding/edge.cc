@@ -135,6 +135,7 @@ bool Edge::return_by_gateway(const Sent& frame) {
 
 std::optional<Sent> Edge::answer_of_station(const Sent& frame) const {
   const wire::EthernetFrame ethernet = frame.ethernet();
+  if (ethernet.type == wire::EtherType::mpls) return std::nullopt;
   const auto request = wire::parse_arp(ethernet.payload);
   const auto nd = request ? std::nullopt : wire::parse_nd(frame.packet());
   if (request ? request->operation != wire::ArpOperation::request
@@ -162,6 +163,10 @@ std::string Edge::describe(const Sent& frame) const {
   std::string to = ethernet.destination.is_multicast() ? "all" : "sender";
   for (const auto& [address, station] : stations) {
     if (station.mac == ethernet.destination && station.via == frame.port.via) to = to_string(address);
+  }
+  if (ethernet.type == wire::EtherType::mpls) {
+    return fmt::format("core to {}: label {}, {}", to, wire::parse_mpls(ethernet.payload).value().label,
+                       describe_packet(wire::parse_ip_or_labelled(ethernet).value()));
   }
   const auto message = wire::parse_arp(ethernet.payload);
   return fmt::format(

@@ -93,6 +93,14 @@ inline Sent frame_of(const wire::Hop& hop, const Buffer& packet) {
   return frame_of(hop, packet[0] >> 4 == 6 ? wire::EtherType::ipv6 : wire::EtherType::ipv4, packet);
 }
 
+inline Sent labelled_frame(const wire::Hop& hop, const wire::MplsEntry& entry, const Buffer& inner) {
+  Buffer bytes(wire::kMplsEntryBytes + inner.size());
+  Writer out(bytes);
+  wire::write_mpls(out, entry);
+  out.bytes(inner);
+  return frame_of(hop, wire::EtherType::mpls, bytes);
+}
+
 inline Sent arp(const wire::Hop& hop, wire::ArpOperation operation, const IpAddress& sender,
                 const IpAddress& target) {
   Sent sent{hop.port, Buffer(wire::kArpFrameBytes)};

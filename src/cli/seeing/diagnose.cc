@@ -91,6 +91,7 @@ std::string marks_of(const Json& sent) {
   std::string text = sent.contains("vlan") ? ", " + config::describe(config::circuit_key_in(sent)) : "";
   if (sent.value("dscp", 0) != 0) text += ", DSCP " + text_at(sent, "dscp");
   if (sent.value("tunnel_dscp", 0) != 0) text += ", tunnel DSCP " + text_at(sent, "tunnel_dscp");
+  if (sent.value("label_class", 0) != 0) text += ", label class " + text_at(sent, "label_class");
   return text;
 }
 

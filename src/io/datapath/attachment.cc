@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "config/asbrs.h"
 #include "config/subnets.h"
 #include "wire/arp.h"
 #include "wire/ip.h"
@@ -16,6 +17,7 @@ namespace {
 // Tells the planes apart from a few bytes. The sandbox does the real parsing; a mistake here costs no more
 // than the wrong rate limit.
 Plane plane_of(const Attachment& attachment, const Circuit& circuit, const wire::EthernetFrame& frame) {
+  if (frame.type == wire::EtherType::mpls) return Plane::data;
   const bool v4 = frame.type == wire::EtherType::ipv4;
   if (!v4 && frame.type != wire::EtherType::ipv6) return Plane::control;
   Reader in(frame.payload);
@@ -91,6 +93,7 @@ Attachment::Attachment(const config::Router& config)
            {IpAddress::from(config.customer.identity.address.value_or(Ipv4Address{}))}};
   core_neighbours_ = core.gateways;
   std::ranges::copy(config.site.reflectors, std::back_inserter(core_neighbours_));
+  std::ranges::copy(config::asbrs_of(config.site), std::back_inserter(core_neighbours_));
   if (config.site.bmp) core_neighbours_.push_back(config.site.bmp->address);
   for (const config::Circuit& from : config.customer.circuits) {
     Circuit& circuit = circuits_.emplace_back(
@@ -141,8 +144,10 @@ std::optional<Drop> Attachment::check_outbound(const Circuit& circuit, Bytes fra
   const auto ethernet = wire::parse_ethernet(frame);
   if (!ethernet) return Drop::malformed;
   if (ethernet->source != mac_) return Drop::wrong_source;
-  // The core circuit is shared, so there the address counts too.
-  if (circuit.is_core && source_of(*ethernet) != core_.addresses.front().v4()) return Drop::wrong_source;
+  // The core circuit is shared, so there the address counts too. A labelled frame has none.
+  if (circuit.is_core && ethernet->type != wire::EtherType::mpls &&
+      source_of(*ethernet) != core_.addresses.front().v4())
+    return Drop::wrong_source;
   return std::nullopt;
 }
 

@@ -63,7 +63,7 @@ class Attachment {
   // For a frame that its sandbox has sent.
   [[nodiscard]] std::optional<Drop> check_outbound(const Circuit& circuit, Bytes frame) const;
 
-  // Whether it is one of the site's gateways or reflectors, or its collector.
+  // Whether it is one of the site's gateways, reflectors or ASBRs, or its collector.
   [[nodiscard]] bool is_core_neighbour(Ipv4Address address) const {
     return std::ranges::count(core_neighbours_, address) != 0;
   }

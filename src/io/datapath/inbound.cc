@@ -8,6 +8,7 @@
 #include "wire/ecn.h"
 #include "wire/icmp.h"
 #include "wire/mld.h"
+#include "wire/mpls.h"
 #include "wire/nd.h"
 #include "wire/pe_probe.h"
 #include "wire/router_discovery.h"
@@ -154,13 +155,13 @@ void Inbound::finish_group() {
 [[gnu::noinline]] bool Inbound::take_congestion_mark(uint8_t outer_class, size_t arrival) {
   Bytes& frame = arrivals_[arrival].frame.bytes;
   const auto ethernet = wire::parse_ethernet(frame);
-  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  const auto packet = ethernet ? wire::parse_ip_or_labelled(*ethernet) : std::nullopt;
   if (!packet) return true;
   const std::optional<uint8_t> inner_class = wire::decapsulated_class(outer_class, packet->traffic_class);
   if (inner_class && inner_class != packet->traffic_class) {
     Buffer& copy = rewritten_[arrival];
     if (frame.data() != copy.data()) copy.assign(frame.begin(), frame.end());
-    wire::set_traffic_class(MutableBytes(copy).subspan(wire::kEthernetHeaderBytes), *inner_class);
+    wire::set_traffic_class(MutableBytes(copy).subspan(packet->bytes.data() - frame.data()), *inner_class);
     frame = copy;
   }
   return inner_class.has_value();

@@ -22,12 +22,22 @@ bool tunnels_a_fragment(const wire::Transport& transport) {
 
 }  // namespace
 
+// A policer's verdict shows only in the label.
+uint8_t outer_class_of_labelled(Bytes labelled) {
+  constexpr uint8_t kExpeditedForwarding = 0xb8;
+  const wire::MplsPacket mpls = wire::parse_mpls(labelled).value();
+  const uint8_t inner = wire::transit_class(wire::traffic_class_of(mpls.payload));
+  if (inner >> 5 == mpls.traffic_class) return inner;
+  const bool has_priority = mpls.traffic_class == kExpeditedForwarding >> 5;
+  return wire::with_ecn(has_priority ? kExpeditedForwarding : 0, wire::ecn_of(inner));
+}
+
 [[gnu::flatten]] std::optional<uint64_t> outer_flow_hash(Vni vni, Bytes frame) {
   using enum wire::Protocol;
   const auto ethernet = wire::parse_ethernet(frame);
   // ARP must fail where data does, as its replies show that a next hop and its switch work.
   if (ethernet && ethernet->type == wire::EtherType::arp) return mix(raw(vni));
-  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  const auto packet = ethernet ? wire::parse_ip_or_labelled(*ethernet) : std::nullopt;
   const auto transport = packet ? wire::find_transport(*packet) : std::nullopt;
   if (!transport || transport->fragment || tunnels_a_fragment(*transport)) return std::nullopt;
   const bool has_ports =

@@ -8,12 +8,15 @@
 
 namespace perch::io {
 
+uint8_t outer_class_of_labelled(Bytes labelled);
+
 // The start of the frame will do. ARP has no class of its own, and every session depends on it.
 inline uint8_t outer_traffic_class(Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
   constexpr size_t kIpv4TtlAt = 8;
   constexpr size_t kIpv6HopLimitAt = 7;
   if (!ethernet || ethernet->payload.size() <= kIpv4TtlAt) return 0;
+  if (ethernet->type == wire::EtherType::mpls) return outer_class_of_labelled(ethernet->payload);
   const bool is_ipv4 = ethernet->type == wire::EtherType::ipv4;
   if (!is_ipv4 && ethernet->type != wire::EtherType::ipv6)
     return ethernet->type == wire::EtherType::arp ? wire::kNetworkControl : 0;

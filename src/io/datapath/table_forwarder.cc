@@ -23,7 +23,8 @@ Bytes as_policed(Bytes frame, const fib::Packet& packet, Buffer& room) {
   wire::set_traffic_class(MutableBytes(room).subspan(packet.packet_at),
                           wire::with_ecn(0, wire::ecn_of(as_received->traffic_class)));
   constexpr size_t kFromUdpChecksum = 6;  // of the tunnel, which has been verified and is optional
-  if (packet.is_from_backbone != 0) store_be<uint16_t>(&room[packet.packet_at - kFromUdpChecksum], 0);
+  if (packet.is_from_backbone != 0 && packet.is_from_asbr == 0)
+    store_be<uint16_t>(&room[packet.packet_at - kFromUdpChecksum], 0);
   return room;
 }
 

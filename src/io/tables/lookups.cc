@@ -23,9 +23,11 @@ void send_all(Time now, node::Fabric& fabric, const Customer& customer, const fi
 
 void send_lookups(Time now, node::Fabric& fabric, const Customer& customer, const wire::Frame& frame) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  auto packet = ethernet ? wire::parse_ip_or_labelled(*ethernet) : std::nullopt;
   Ipv4Address sender;
-  if (packet && frame.port.vni == customer.attachment.core().vni) {
+  if (packet && ethernet->type == wire::EtherType::mpls) {
+    sender = customer.vrf->asbr_with(ethernet->source);
+  } else if (packet && frame.port.vni == customer.attachment.core().vni) {
     sender = packet->source.v4();
     const auto udp = wire::parse_udp(packet->payload);
     const auto mpls = udp ? wire::parse_mpls(udp->payload) : std::nullopt;
