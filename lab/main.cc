@@ -31,7 +31,7 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   command->add_option("--forwarding", arguments.forwarding, "In place of the file's fleet.forwarding")
       ->check(CLI::IsMember({"gate", "host"}));
   command->add_option("--backbone", arguments.backbone, "In place of the file's fleet.backbone")
-      ->check(CLI::IsMember({"borders", "direct"}));
+      ->check(CLI::IsMember({"borders", "direct", "asbrs"}));
   command->add_option("--border-pairs", arguments.border_pairs, "In place of the file's fleet.border_pairs")
       ->check(CLI::Range(1U, kMaxBorderPairs));
   command->add_option("--foreign-rds", arguments.foreign_rds, "In place of the file's fleet.foreign_rds")
@@ -104,11 +104,10 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   scenario->fleet.forwarding = arguments.forwarding.value_or(scenario->fleet.forwarding);
-  if (arguments.backbone)
-    scenario->fleet.backbone = arguments.backbone == "borders" ? Backbone::borders : Backbone::direct;
+  if (arguments.backbone) scenario->fleet.backbone = backbone_named(*arguments.backbone);
   scenario->fleet.border_pairs = arguments.border_pairs.value_or(scenario->fleet.border_pairs);
   scenario->fleet.foreign_rds = arguments.foreign_rds.value_or(scenario->fleet.foreign_rds);
-  if (scenario->fleet.foreign_rds != 0 && scenario->fleet.backbone != Backbone::borders)
+  if (scenario->fleet.foreign_rds != 0 && scenario->fleet.backbone == Backbone::direct)
     return give_up(fail("foreign RDs are sent only to borders; add --backbone borders"), kBadInput);
   if (arguments.options.linger_us != 0) scenario->lab.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {

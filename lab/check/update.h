@@ -25,8 +25,10 @@ struct Path {
   Attributes attributes;
   IpAddress next_hop;
   boost::container::small_vector<uint64_t, 2> targets;
-  bool foreign = false;   // it has something that no route of the lab's could have acquired
-  Reflection reflection;  // as it was received
+  bool foreign = false;          // it has something that no route of the lab's could have acquired
+  Reflection reflection;         // as it was received
+  bool has_inner_marks = false;  // extended communities that mean something only in the provider's AS
+  boost::container::small_vector<std::array<uint32_t, 3>, 1> large_communities;
 };
 
 }  // namespace perch::lab

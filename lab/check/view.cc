@@ -1,5 +1,6 @@
 #include "lab/check/view.h"
 
+#include "lab/check/asbr_import.h"
 #include "lab/model/addresses.h"
 #include "lab/model/heavy_routes.h"
 
@@ -44,19 +45,24 @@ bool View::wants(const AttributeSet& set) const {
 }
 
 Attributes View::expected(const AttributeSet& set, Variant variant, uint8_t prefix_length) const {
-  if (audience_ == Audience::reflector) return routes_.table().imported(set, variant, prefix_length);
+  if (audience_ == Audience::reflector) {
+    Attributes attributes = routes_.table().imported(set, variant, prefix_length);
+    if (customer_.behind_asbrs) attributes.local_pref = preference_at_asbr(attributes.local_pref.value());
+    return attributes;
+  }
   Attributes attributes = routes_.table().exported(set, variant, prefix_length);
   if (customer_.overrides_as()) std::ranges::replace(attributes.as_path, peer_as(self_.peer), kProviderAs);
   return attributes;
 }
 
 bool View::addressed_rightly(const Path& path, const Destination& destination) const {
-  const bool is_reflected = customer_.behind_borders && audience_ == Audience::reflector;
+  const bool is_reflected =
+      customer_.behind_borders && !customer_.behind_asbrs && audience_ == Audience::reflector;
   const Reflection reflection =
       is_reflected ? Reflection{sandbox_address(customer_),
                                 border_address(customer_.name.site, customer_.border(self_.peer))}
                    : Reflection{};
-  if (path.foreign || path.reflection != reflection ||
+  if (path.foreign || !path.large_communities.empty() || path.reflection != reflection ||
       path.next_hop != address_of(customer_, self_.peer, End::sandbox, destination.prefix.family)) {
     return false;
   }

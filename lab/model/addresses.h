@@ -7,7 +7,8 @@
 namespace perch::lab {
 
 inline constexpr uint32_t kProviderAs = 64500;
-inline constexpr Vni kBackboneVni{1};  // between the sites' reflector switches
+inline constexpr uint32_t kCoreAs = 64499;  // of the ASBRs
+inline constexpr Vni kBackboneVni{1};       // between the sites' reflector switches
 inline constexpr Vni kCoreVni{100};
 inline constexpr uint32_t kQinqVni = 199;
 inline constexpr uint32_t kFirstVlanVni = 200;
@@ -33,7 +34,7 @@ inline std::string border_name(uint32_t border) {
   return fmt::format("border:{}{}", pair, border % kBorders == 0 ? 'a' : 'b');
 }
 
-// Toward the borders, each shard plays a reflector at an address of its own.
+// Toward the borders, each shard plays a reflector or an ASBR at an address of its own.
 constexpr Ipv4Address backbone_reflector_address(uint32_t site, uint32_t shard, PeerIndex reflector) {
   return core_address(site, 0x100 + shard * kReflectors + reflector);
 }
@@ -68,7 +69,13 @@ inline std::optional<PeerIndex> peer_with_mac(const MacAddress& mac) { return nu
 
 // --- VPN numbers. A route target and a distinguisher are written kProviderAs:number.
 
-inline uint32_t target_number(const CustomerPlan& customer) { return 1 + customer.vpn.front(); }
+// Those that cross a shard's ASBRs are one range.
+inline constexpr uint32_t kTargetsOfAShard = 10'000'000;
+constexpr uint32_t first_target_of_asbrs(uint32_t shard) { return (1 + shard) * kTargetsOfAShard; }
+
+inline uint32_t target_number(const CustomerPlan& customer) {
+  return (customer.behind_asbrs ? first_target_of_asbrs(customer.shard) : 0) + 1 + customer.vpn.front();
+}
 inline uint32_t distinguisher_number(const CustomerPlan& customer) { return 1 + customer.index; }
 inline uint32_t sandbox_label(const CustomerPlan& customer) { return 1000 + customer.index; }
 
@@ -86,6 +93,10 @@ inline uint32_t group_target_number(const CustomerPlan& customer) {
   return 3'000'000 + customer.index - customer.name.number;
 }
 inline uint32_t backbone_label(const CustomerPlan& customer) { return 500'000 + customer.index; }
+// Each ASBR has labels of its own.
+inline uint32_t asbr_label(const CustomerPlan& customer, PeerIndex asbr) {
+  return backbone_label(customer) + asbr * 250'000;
+}
 
 constexpr uint64_t route_target(uint32_t number) { return 2ull << 48 | uint64_t{kProviderAs} << 32 | number; }
 constexpr uint64_t distinguisher(uint32_t number) { return uint64_t{kProviderAs} << 32 | number; }
@@ -155,6 +166,7 @@ inline std::string md5_password(const CustomerPlan& customer, PeerIndex router) 
 }
 
 inline constexpr uint8_t kBfdMultiplier = 3;
+inline constexpr Duration kAsbrsBfdInterval = 300ms;
 
 // --- Config markers: 198.18.0.0/15 (RFC 2544) holds one host route for each version.
 

@@ -99,6 +99,16 @@ void join_group_vpn(const Plan& plan, const CustomerPlan& customer, json& config
                                    {"action", "accept"}});
 }
 
+json asbr(uint32_t site, uint32_t shard, PeerIndex number) {
+  const uint32_t first = first_target_of_asbrs(shard);
+  return {
+      {"address", to_string(backbone_reflector_address(site, shard, number))},
+      {"role", "asbr"},
+      {"asn", kCoreAs},
+      {"targets", json::array({fmt::format("{}-{}", provider_number(first), first + kTargetsOfAShard - 1)})},
+      {"bfd", {{"interval_ms", kAsbrsBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}}}};
+}
+
 json borders(const Plan& plan, uint32_t site) {
   json borders;
   if (plan.border_pairs() > 1) borders["pairs"] = plan.border_pairs();
@@ -107,6 +117,10 @@ json borders(const Plan& plan, uint32_t site) {
   for (PeerIndex number = 0; number < kBorders; ++number) {
     for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
       if (!plan.serves(shard, site)) continue;
+      if (plan.has_asbrs()) {
+        borders["peers"].push_back(asbr(site, shard, number));
+        continue;
+      }
       borders["peers"].push_back({{"address", to_string(backbone_reflector_address(site, shard, number))},
                                   {"border", number == 0 ? "a" : "b"},
                                   {"vpns", "all"}});
@@ -186,9 +200,11 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
   }
   if (plan.scenario().groups[customer.name.group].one_vpn) join_group_vpn(plan, customer, config);
   // The backbone's packets come from the reflectors, also to a customer that has no route of theirs.
-  for (PeerIndex reflector = 0; customer.behind_borders && reflector < kReflectors; ++reflector)
+  for (PeerIndex reflector = 0; customer.behind_borders && !customer.behind_asbrs && reflector < kReflectors;
+       ++reflector)
     config["vpn"]["tunnel_sources"].push_back(
         fmt::format("{}/32", reflector_address(customer.name.site, reflector)));
+  if (customer.behind_asbrs) config["vpn"]["external"] = true;
   const Endpoint its_switch = underlay[customer.name.site].shards[customer.shard].customers;
   for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
     config["circuits"].push_back(circuit(plan, customer, router, its_switch));

@@ -11,6 +11,7 @@ namespace perch::lab {
 namespace {
 
 constexpr uint32_t kFullFeedsUpToRoutes = 5000;
+constexpr size_t kMostShardsWithAsbrs = 4;  // in a site, which can have eight ASBRs
 constexpr size_t kMostLanesOfAShard = 32;
 
 // Probing a customer both ways every 3 ms takes 667 packets a second. They fill bundles poorly, so each
@@ -129,7 +130,12 @@ RouterTraits traits_of(const CustomerPlan& customer, PeerIndex router) {
 Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)), shards_(shards) {
   PERCH_CHECK(shards > 0);
   group_starts_.push_back(0);
-  for (const Group& group : scenario_.groups) {
+  for (Group& group : scenario_.groups) {
+    // Each customer's ASBRs are its own shard's, and announce only their own routes.
+    if (has_asbrs()) {
+      group.span_sites = 1;
+      group.internet = false;
+    }
     group_starts_.push_back(group_starts_.back() + group.count + group.provisioned);
   }
   for (uint32_t site = 0; site < scenario_.fleet.sites; ++site) {
@@ -137,7 +143,10 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
     share_pairs();
     share_load(site);
   }
-  for (CustomerPlan& customer : customers_) customer.behind_borders = has_borders();
+  for (CustomerPlan& customer : customers_) {
+    customer.behind_borders = has_borders();
+    customer.behind_asbrs = has_asbrs();
+  }
   if (has_borders()) {
     const WithBorders& differences = scenario_.with_borders;
     if (differences.host_memory_mb != 0) scenario_.fleet.host_memory_mb = differences.host_memory_mb;
@@ -154,7 +163,9 @@ uint32_t Plan::shards_wanted(const Scenario& scenario) {
   for (const Step& step : scenario.steps) probed = std::max(probed, share_probed(step, scenario.fleet));
   total += probed * plan.customers().size() * kProbeWeight * to_seconds(LabSpec{}.probe_interval) /
            to_seconds(scenario.lab.probe_interval) / pps_per_thread(scenario);
-  return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
+  const uint32_t wanted =
+      std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
+  return plan.has_asbrs() ? std::min<uint32_t>(wanted, kMostShardsWithAsbrs * scenario.fleet.sites) : wanted;
 }
 
 std::vector<uint32_t> Plan::shards_of_lanes() const {

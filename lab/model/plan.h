@@ -14,6 +14,9 @@ using CustomerIndex = uint32_t;
 // A customer's peers are numbered with the reflectors first and then its routers.
 using PeerIndex = uint32_t;
 
+// Stands for the session between an ASBR and the border of the other number.
+inline constexpr PeerIndex kBetweenNumbers = UINT16_MAX;
+
 constexpr bool is_reflector(PeerIndex peer) { return peer < kReflectors; }
 
 struct CustomerPlan {
@@ -24,6 +27,7 @@ struct CustomerPlan {
   uint32_t shard = 0;
   bool provisioned = false;  // absent until a step adds it
   bool behind_borders = false;
+  bool behind_asbrs = false;
   uint32_t pair = 0;  // of those, from zero
   uint64_t seed = 0;
 
@@ -102,7 +106,8 @@ class Plan {
   [[nodiscard]] CustomerIndex border_index(uint32_t site, uint32_t border) const {
     return static_cast<CustomerIndex>(customers_.size()) + site * borders() + border;
   }
-  [[nodiscard]] bool has_borders() const { return scenario_.fleet.backbone == Backbone::borders; }
+  [[nodiscard]] bool has_borders() const { return scenario_.fleet.backbone != Backbone::direct; }
+  [[nodiscard]] bool has_asbrs() const { return scenario_.fleet.backbone == Backbone::asbrs; }
   // These two, in each site.
   [[nodiscard]] uint32_t border_pairs() const { return has_borders() ? scenario_.fleet.border_pairs : 0; }
   [[nodiscard]] uint32_t borders() const { return border_pairs() * kBorders; }

@@ -36,6 +36,7 @@ Table::Table(const CustomerPlan& customer)
     : seed_(mix((customer.internet_of ? customer.internet_seed : customer.seed) + 7)),
       routers_(customer.routers),
       all_routers_(customer.routers * static_cast<uint32_t>(customer.vpn.size())),
+      behind_asbrs_(customer.behind_asbrs),
       tags_(Policy::tags_for(customer.policy_terms)),
       ipv6_(Family::ipv6, share_of(customer.routes, customer.ipv6), mix(seed_ + 6)),
       ipv4_(Family::ipv4, customer.routes - ipv6_.size(), mix(seed_ + 4)),
@@ -94,10 +95,10 @@ Attributes Table::announced(const AttributeSet& set, Variant variant) const {
   Attributes attributes;
   attributes.origin = random.chance(0.9) ? 0 : 2;
   if (random.chance(0.3)) attributes.med = static_cast<uint32_t>(random.below(400));
-  if (set.origin.is_backbone()) {
+  if (set.origin.is_backbone() && !behind_asbrs_) {
     attributes.local_pref = kDefaultLocalPref;
   } else {
-    attributes.as_path.push_back(peer_as(set.origin.peer));
+    attributes.as_path.push_back(set.origin.is_backbone() ? kCoreAs : peer_as(set.origin.peer));
   }
   attributes.as_path.push_back(tag_as(set.tag));
   for (uint64_t hops = 1 + random.below(4); hops > 0; --hops)

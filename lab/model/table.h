@@ -93,6 +93,7 @@ class Table {
   uint64_t seed_;
   uint32_t routers_;      // of one member
   uint32_t all_routers_;  // of all
+  bool behind_asbrs_;
   uint32_t tags_;
   PrefixSpace ipv6_;
   PrefixSpace ipv4_;

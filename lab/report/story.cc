@@ -8,6 +8,8 @@
 namespace perch::lab {
 namespace {
 
+constexpr Duration kLongestLossOfAnAsbr = 1500ms;  // with BFD at 3 x 300 ms
+
 // The API is polled, and hears from the nodes only so often: a change may be this much older than its
 // sighting.
 constexpr Duration kSightingLag = 250ms;
@@ -237,12 +239,16 @@ class Teller {
     for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
       if (!takes_only(fault, {customer_.name.site, Role::reflector, reflector})) continue;
       story_.backbone_reset_excuses.at(reflector).push_back(span);
+      // An ASBR that stops forwards nothing, and BFD must find that out.
+      const Span unnoticed{span.from, hit.front().from + kLongestLossOfAnAsbr};
+      if (fault.stops_nodes() && customer_.behind_asbrs) story_.excuses.push_back({unnoticed, Direction::up});
       if (fault.stops_nodes()) return;
       // A fault of its link takes its switch too. The lab goes on sending by that, but Perch has another.
       if (is_lossy) return story_.excuses.push_back(whole);
       story_.excuses.push_back({span, Direction::down});
       // As a PE it answers no probes, so it is in use for as long as its session lasts.
-      const Duration given_up = hit.front().from + customer_.slowest_notice();
+      const Duration given_up =
+          customer_.behind_asbrs ? unnoticed.until : hit.front().from + customer_.slowest_notice();
       return story_.excuses.push_back({span.within({span.from, given_up}), Direction::up});
     }
     story_.excuses.push_back(whole);
@@ -430,6 +436,7 @@ bool Story::is_excused(Duration moment) const {
 }
 
 bool Story::is_reset_excused(Duration moment, std::optional<PeerIndex> peer) const {
+  if (peer == kBetweenNumbers) return is_reset_excused(moment, 0) || is_reset_excused(moment, 1);
   return any_holds(reset_excuses, moment) ||
          (peer && is_reflector(*peer) && any_holds(backbone_reset_excuses.at(*peer), moment));
 }

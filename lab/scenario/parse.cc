@@ -37,7 +37,7 @@ FleetSpec parse_fleet(const Value& value) {
   if (const Value* forwarding = fields.find("forwarding"))
     fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";
   if (const Value* backbone = fields.find("backbone"))
-    fleet.backbone = backbone->choice<Backbone>({"direct", "borders"});
+    fleet.backbone = backbone->choice<Backbone>({"direct", "borders", "asbrs"});
   fields.read("border_pairs", fleet.border_pairs, 1, kMaxBorderPairs);
   fields.read("foreign_rds", fleet.foreign_rds, 0, kMaxRoutes);
   return fleet;
@@ -95,7 +95,7 @@ Group parse_group(const Value& value, const Scenario& scenario) {
   group.span_sites = std::min(group.span_sites, scenario.fleet.sites);
   if (const Value* one_vpn = fields.find("one_vpn")) {
     group.one_vpn = one_vpn->choice<bool>({"false", "true"});
-    if (group.one_vpn && scenario.fleet.backbone != Backbone::borders)
+    if (group.one_vpn && scenario.fleet.backbone == Backbone::direct)
       one_vpn->reject("it needs `backbone: borders`");
   }
   if (const Value* hosts = fields.find("start_on")) {

@@ -13,8 +13,14 @@ namespace perch::lab {
 
 enum class IoPort : uint8_t { udp, xdp };
 
-// With whom the sandboxes peer: the lab's reflectors, or their site's borders.
-enum class Backbone : uint8_t { direct, borders };
+// With whom the sandboxes peer: the lab's reflectors, or their site's borders. With `asbrs`, those reflectors
+// are the ASBRs of an MPLS core.
+enum class Backbone : uint8_t { direct, borders, asbrs };
+
+// For a word that has been checked.
+inline Backbone backbone_named(std::string_view word) {
+  return word == "direct" ? Backbone::direct : word == "asbrs" ? Backbone::asbrs : Backbone::borders;
+}
 
 struct FleetSpec {
   uint32_t sites = 1;

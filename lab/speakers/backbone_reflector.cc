@@ -1,5 +1,6 @@
 #include "lab/speakers/backbone_reflector.h"
 
+#include "lab/check/asbr_import.h"
 #include "lab/speakers/customer.h"
 
 namespace perch::lab {
@@ -20,13 +21,18 @@ BackboneReflector::BackboneReflector(ShardContext& context, const std::vector<Cu
       random_{mix(context.plan.scenario().seed + address_.value) + border / kBorders},
       link_(*context.switches[SwitchId{site, switch_of(number_)}.index()],
             {{kCoreVni}, backbone_reflector_mac(shard, number_)}),
-      session_(*this, link_, {Safi::vpn, tcp::mss_for(Family::ipv4, kCoreMtu)}, random_, context.update) {}
+      session_(*this, link_, {Safi::vpn, tcp::mss_for(Family::ipv4, kCoreMtu)}, random_, context.update),
+      bfd_(context, *this, session_, link_) {
+  if (context.plan.has_asbrs())
+    second_ = std::make_unique<SecondSession>(context, *this, site, border ^ 1, number_);
+}
 
 void BackboneReflector::add(const CustomerPlan& customer, Peer& peer) {
   by_distinguisher_[distinguisher(distinguisher_number(customer))] = &peer;
   by_target_[route_target(target_number(customer))] = &peer;
   feeds_[route_target(target_number(customer))] = &peer;
   feeds_.emplace(route_target(backbone_target_number(customer)), &peer);
+  if (second_) second_->add(peer);
 }
 
 // Each is polled afterwards, so that its customer hears of the change.
@@ -50,7 +56,7 @@ Customer& BackboneReflector::spokesman() const {
 }
 
 void BackboneReflector::on_packet(Time now, const wire::IpPacket& packet) {
-  if (packet.protocol != wire::Protocol::tcp) return;
+  if (packet.protocol == wire::Protocol::udp) return bfd_.on_packet(now, packet);
   if (const auto evidence = session_.on_segment(now, packet)) {
     context_.recorder.incident(Incident::Kind::stale_accepted, spokesman().plan().index, now, [&] {
       return fmt::format("{}, from its border: {}", peer_name(number_), *evidence);
@@ -67,6 +73,8 @@ void BackboneReflector::wait_for_turn(Peer& peer) {
 
 void BackboneReflector::set_running(Time now, Running running) {
   session_.set_running(now, running);
+  bfd_.on_running_changed();
+  if (second_) second_->set_running(now, running);
   context_.schedule.wake(*this);
 }
 
@@ -126,24 +134,29 @@ Open BackboneReflector::offer() const {
   ours.hold_time = std::chrono::seconds(context_.plan.scenario().hold_s);
   ours.router_id = address_;
   ours.families.fill(ours.families.front());
-  ours.rt_constraint = true;
+  ours.rt_constraint = !second_;
+  if (second_) ours.asn = kCoreAs;
   return ours;
 }
 
 Result<> BackboneReflector::check(const Open& theirs) const {
   if (theirs.router_id != border_address(site_, border_))
     return fail("the router ID is {}", theirs.router_id);
-  if (!theirs.rt_constraint) return fail("the OPEN does not offer RT constraint");
+  if (!theirs.rt_constraint && !second_) return fail("the OPEN does not offer RT constraint");
   return Ok{};
 }
 
 void BackboneReflector::on_up(Time now) {
   owes_end_of_rib_ = true;
+  for_each_peer([&](Peer& peer) { peer.on_up(now); });
+  if (second_) {
+    has_all_memberships_ = true;
+    return on_membership({0, UINT64_MAX, /*is_wanted=*/true});
+  }
   Buffer messages;
   for (const auto& [target, peer] : by_target_) encode_membership(messages, address_, target);
   encode_end_of_memberships(messages);
   session_.write(messages);
-  for_each_peer([&](Peer& peer) { peer.on_up(now); });
 }
 
 // Calls action(peer, routes) for each run of routes that have one RD.
@@ -163,6 +176,7 @@ Result<> BackboneReflector::hand_out(std::span<const Destination> routes, const 
 
 Result<> BackboneReflector::on_update(Time now, Update& update) {
   for (const Membership& membership : update.memberships) on_membership(membership);
+  if (second_) import_at_asbr(update.path, site_);
   has_all_memberships_ |= update.end_of_memberships;
   if (update.end_of_rib) for_each_peer([&](Peer& peer) { peer.on_end_of_rib(now, *update.end_of_rib); });
   Result<> withdrawn =

@@ -5,12 +5,13 @@
 //
 // Shards share nothing, so each plays it for its own customers, at an address of its own, and asks for their
 // targets by RT constraint (RFC 4684). It hands routes to the customers' Peers by their RD, so they are
-// judged just as if each sandbox had a session.
+// judged just as if each sandbox had a session. As an ASBR it asks for nothing, as the site's config
+// gives it its targets; asbr.h has the rest.
 
 #include <map>
 #include <set>
 
-#include "lab/speakers/peer.h"
+#include "lab/speakers/asbr.h"
 
 namespace perch::lab {
 
@@ -34,9 +35,12 @@ class BackboneReflector final : public Scheduled, SessionUser {
   Link& link() { return link_; }
   Session& session() { return session_; }
   [[nodiscard]] Customer& spokesman() const;
+  [[nodiscard]] Ipv4Address address() const { return address_; }
+  [[nodiscard]] Open offer() const override;
+  // Null unless it is an ASBR.
+  [[nodiscard]] SecondSession* second_session() const { return second_.get(); }
 
  private:
-  [[nodiscard]] Open offer() const override;
   [[nodiscard]] Result<> check(const Open& theirs) const override;
   void on_up(Time now) override;
   Result<> on_update(Time now, Update& update) override;
@@ -62,6 +66,8 @@ class BackboneReflector final : public Scheduled, SessionUser {
   Random random_;
   Link link_;
   Session session_;
+  AsbrBfd bfd_;
+  std::unique_ptr<SecondSession> second_;
   std::map<uint64_t, Peer*> by_distinguisher_;
   std::map<uint64_t, Peer*> by_target_;
   std::map<uint64_t, Peer*> feeds_;  // by the targets that they announce

@@ -41,7 +41,9 @@ void Customer::change(Time now, RouteIndex route, RouteState state, bool timed) 
 // While only one of its reflectors reaches it, a sandbox rightly keeps what the other said last. The model
 // cannot know which it prefers, so routes that come through the reflectors are left alone meanwhile.
 bool Customer::may_speak(Time now, Origin origin) const {
-  const auto ready = [](Peer& peer) { return peer.speaking() && peer.feed().backlog() < kMaxBacklog; };
+  const auto ready = [](Peer& peer) {
+    return peer.speaking() && peer.has_told_other_border() && peer.feed().backlog() < kMaxBacklog;
+  };
   if (!present_ || routes_.arriving()) return false;
   if (routes_.is_own(origin)) return ready(*peers_[origin.peer]);
   return ready(*peers_[0]) && ready(*peers_[1]) && peers_[0]->backlogged(now) == peers_[1]->backlogged(now);
@@ -62,7 +64,10 @@ void Customer::count_reset(Time now, PeerIndex peer, std::string_view why) {
   ++sessions_lost_;
   context_.recorder.incident(
       Incident::Kind::session_reset, plan_.index, now,
-      [&] { return fmt::format("{}: {}", peer_name(peer), why); }, 1, peer);
+      [&] {
+        return peer == kBetweenNumbers ? std::string(why) : fmt::format("{}: {}", peer_name(peer), why);
+      },
+      1, peer);
 }
 
 void Customer::on_session_lost(Time now, PeerIndex peer) {

@@ -156,7 +156,7 @@ void Feed::add(Packer& packer, RouteIndex route, bool with_withdrawal) const {
     return;
   }
   std::optional<Reflection> reflection;
-  if (self_.is_backbone()) {
+  if (self_.is_backbone() && !customer_.behind_asbrs) {
     reflection = {remote != nullptr ? sandbox_address(*remote) : kFarPe,
                   reflector_address(customer_.name.site, self_.peer)};
   }
@@ -174,6 +174,9 @@ Path Feed::path_of(const AttributeSet& set, Variant variant, const ShortPrefix& 
                                        IpAddress::from(sandbox_address(*remote))}
                                 : Path{routes_.table().announced(set, variant),
                                        address_of(customer_, self_.peer, End::peer, prefix.family)};
+  if (self_.is_backbone() && customer_.behind_asbrs)
+    path.next_hop =
+        IpAddress::from(backbone_reflector_address(customer_.name.site, customer_.shard, self_.peer));
   if (self_.is_backbone())
     path.targets.push_back(
         route_target(remote != nullptr ? target_number(customer_) : backbone_target_number(customer_)));
@@ -184,7 +187,9 @@ Destination Feed::destination_of(Origin origin, const ShortPrefix& prefix) const
   if (const CustomerPlan* remote = remote_member(origin)) {
     return {prefix, sandbox_label(*remote), distinguisher(distinguisher_number(*remote))};
   }
-  return {prefix, backbone_label(customer_), distinguisher(backbone_distinguisher_number(customer_))};
+  const bool is_asbr = self_.is_backbone() && customer_.behind_asbrs;
+  return {prefix, is_asbr ? asbr_label(customer_, self_.peer) : backbone_label(customer_),
+          distinguisher(backbone_distinguisher_number(customer_))};
 }
 
 }  // namespace perch::lab

@@ -188,12 +188,17 @@ void Peer::originate(RouteIndex route) {
   advertise(route);
 }
 
+bool Peer::has_told_other_border() const {
+  return reflector_ == nullptr || !plan_.behind_asbrs || reflector_->second_session()->has_delivered_table();
+}
+
 void Peer::stop_awaiting_delivery(Time now) {
   for (const RouteIndex route : std::exchange(undelivered_, {})) customer_.routes().stop_awaiting(now, route);
 }
 
 void Peer::advertise(RouteIndex route) {
   feed_.changed(route);
+  if (reflector_ != nullptr && plan_.behind_asbrs) reflector_->second_session()->changed(plan_, route);
   context_.schedule.wake(*this);
 }
 
@@ -237,6 +242,8 @@ std::string Peer::describe_wait() const {
                                             : "nothing has been heard on its circuit");
   }
   if (!view_.whole()) return view_.describe_difference();
+  if (!has_told_other_border())
+    return fmt::format("{} has yet to send both borders its table", peer_name(index_));
   if (table_delivered_)
     return fmt::format("End-of-RIB has yet to pass between it and {}", border_name(plan_.border(index_)));
   return fmt::format("{} is still sending its table", peer_name(index_));

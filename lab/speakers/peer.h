@@ -74,11 +74,12 @@ class Peer final : public Scheduled, public SessionUser {
   [[nodiscard]] bool running() const { return session_.running() == Running::yes; }
   [[nodiscard]] bool speaking() const { return established() && running(); }
 
+  [[nodiscard]] bool has_told_other_border() const;  // its table, as an ASBR must
   [[nodiscard]] bool backlogged(Time now) const;
   [[nodiscard]] bool converged() const {
     // A peer that the lab itself has stopped is not waited for.
     return !running() ||
-           (established() && table_delivered_ &&
+           (established() && table_delivered_ && has_told_other_border() &&
             (!client_ || (client_->has_got_table() && client_->has_sent_table())) && view_.whole());
   }
   [[nodiscard]] std::string describe_wait() const;

@@ -96,6 +96,7 @@ class Link final : public wire::FrameSink, public tcp::SegmentSink {
     gate_ = gate;
     hop_.to = mac;
   }
+  void speak_as(const MacAddress& mac) { hop_.from = mac; }
   [[nodiscard]] bool knows_gate() const { return gate_.port != 0; }
   [[nodiscard]] Endpoint gate() const { return gate_; }
   [[nodiscard]] const wire::Hop& hop() const { return hop_; }

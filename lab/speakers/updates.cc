@@ -22,6 +22,7 @@ enum class Code : uint8_t {
   mp_reach = 14,
   mp_unreach = 15,
   extended_communities = 16,
+  large_communities = 32,
 };
 
 constexpr uint8_t kOptional = 0x80;
@@ -46,6 +47,7 @@ constexpr uint8_t flags_of(Code code) {
       return kTransitive;
     case Code::communities:
     case Code::extended_communities:
+    case Code::large_communities:
       return kOptional | kTransitive;
     default:
       return kOptional;
@@ -156,6 +158,8 @@ void read_extended_communities(Reader& in, Safi safi, Path& path) {
     } else if (safi != Safi::vpn || (std::ranges::count(kSandboxMarkTypes, community >> 48) == 0 &&
                                      community != kMplsInUdpCommunity)) {
       path.foreign = true;
+    } else {
+      path.has_inner_marks = true;
     }
   }
 }
@@ -196,6 +200,9 @@ bool read_attribute(Code code, Reader& in, Safi safi, Update& update) {
       return true;
     case Code::extended_communities:
       read_extended_communities(in, safi, update.path);
+      return true;
+    case Code::large_communities:
+      while (!in.empty()) update.path.large_communities.push_back({in.u32(), in.u32(), in.u32()});
       return true;
     default:
       return false;

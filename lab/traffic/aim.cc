@@ -58,6 +58,12 @@ std::optional<PeerIndex> sender_for(const CustomerPlan& customer, Direction dire
   return kReflectors + (exit.peer - kReflectors + 1 + random.below(customer.routers - 1)) % customer.routers;
 }
 
+// The core goes round an ASBR that has stopped.
+PeerIndex running_sender(Customer& customer, PeerIndex from) {
+  return customer.plan().behind_asbrs && is_reflector(from) && !customer.peer(from).running() ? from ^ 1
+                                                                                              : from;
+}
+
 }  // namespace
 
 Exit exit_of(const CustomerPlan& sender, Origin origin) {
@@ -78,19 +84,26 @@ std::optional<Aim> take_aim(Time now, Customer& customer, Direction direction, d
     if (!lookup.origin) continue;
     const Exit exit = exit_of(plan, *lookup.origin);
     if (const auto from = sender_for(plan, direction, exit, destination, random)) {
-      return Aim{*from, destination, exit, lookup.changing};
+      return Aim{running_sender(customer, *from), destination, exit, lookup.changing};
     }
   }
   // With no route to aim at, a router's own address will do.
   const Exit exit{plan.index, kReflectors + static_cast<uint32_t>(random.below(plan.routers))};
   const ShortPrefix destination = shorten(circuit_address(family, exit.peer, End::peer));
   const auto from = sender_for(plan, direction, exit, destination, random);
-  return from ? std::optional(Aim{*from, destination, exit}) : std::nullopt;
+  return from ? std::optional(Aim{running_sender(customer, *from), destination, exit}) : std::nullopt;
 }
 
 [[gnu::flatten]] MutableBytes add_packet(Link link, const CustomerPlan& plan, PeerIndex from, Family family,
                                          size_t size) {
   if (!is_reflector(from)) return wire::add_ethernet_frame(link, link.hop(), wire::ether_type(family), size);
+  if (plan.behind_asbrs) {
+    link.speak_as(backbone_reflector_mac(plan.shard, from));
+    Writer out(
+        wire::add_ethernet_frame(link, link.hop(), wire::EtherType::mpls, wire::kMplsEntryBytes + size));
+    wire::write_mpls(out, {sandbox_label(plan), 255});
+    return out.extend(size);
+  }
   Writer out(wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
   wire::write_mpls_in_udp(
       out, {reflector_address(plan.name.site, from), sandbox_address(plan), 0, {sandbox_label(plan), 255}},

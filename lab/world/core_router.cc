@@ -2,6 +2,8 @@
 
 #include "lab/speakers/customer.h"
 #include "wire/arp.h"
+#include "wire/icmp.h"
+#include "wire/mpls.h"
 
 namespace perch::lab {
 namespace {
@@ -44,8 +46,13 @@ std::optional<uint32_t> CoreRouter::border_at(Ipv4Address address) const {
   return border < to_borders_.size() ? std::optional(border) : std::nullopt;
 }
 
+SecondSession* CoreRouter::second_session_with(uint32_t border) {
+  return border % kBorders != number_ ? reflectors_[border / kBorders].second_session() : nullptr;
+}
+
 void CoreRouter::learn(uint32_t border, Endpoint gate, const MacAddress& mac) {
   to_borders_[border].learn(gate, mac);
+  if (SecondSession* second = second_session_with(border)) second->link().learn(gate, mac);
   if (border % kBorders != number_) return;
   reflectors_[border / kBorders].link().learn(gate, mac);
   if (!foreign_.empty()) foreign_[border / kBorders].link().learn(gate, mac);
@@ -53,21 +60,27 @@ void CoreRouter::learn(uint32_t border, Endpoint gate, const MacAddress& mac) {
 
 bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender) {
   if (frame.type == wire::EtherType::arp) return on_arp(from, frame);
+  if (frame.type == wire::EtherType::mpls) return answer_labelled_ping(frame);
   const auto packet = wire::parse_ip(frame);
   const bool is_for_gateway = frame.destination == peer_mac(number_);
   // The members of a VPN probe each other.
   if (packet && packet->protocol == wire::Protocol::icmp && is_for_gateway)
     return forward_to_sandbox(now, std::nullopt, *packet);
-  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
+  const bool is_for_reflector = frame.destination == backbone_reflector_mac(shard_, number_);
+  if (!packet || !(packet->protocol == wire::Protocol::tcp ||
+                   (is_for_reflector && packet->protocol == wire::Protocol::udp)))
+    return false;
   if (const auto border = border_at(packet->source.v4())) {
     const bool is_from_other_shard = peer_with_mac(frame.source).has_value();
     if (!is_from_other_shard) learn(*border, from, frame.source);
     const auto other = border_at(packet->destination.v4());
     if (is_for_gateway && other) send_on(to_borders_[*other], *packet);
     if (is_for_gateway && !other) forward_to_sandbox(now, border, *packet);
+    if (SecondSession* second = second_session_with(*border); second != nullptr && is_for_reflector)
+      second->on_packet(now, *packet);
     if (*border % kBorders != number_) return true;
     const uint32_t pair = *border / kBorders;
-    if (frame.destination == reflectors_[pair].link().hop().from) reflectors_[pair].on_packet(now, *packet);
+    if (is_for_reflector) reflectors_[pair].on_packet(now, *packet);
     if (!foreign_.empty() && frame.destination == foreign_[pair].link().hop().from)
       foreign_[pair].on_packet(now, *packet);
     return true;
@@ -91,6 +104,8 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
 // Null unless it answers that border for the address.
 const Link* CoreRouter::link_with(Ipv4Address address, uint32_t border) {
   if (address == reflector_address(site_, number_)) return &to_borders_[border];
+  if (SecondSession* second = second_session_with(border))
+    return address == backbone_reflector_address(site_, shard_, number_) ? &second->link() : nullptr;
   if (border % kBorders != number_) return nullptr;
   const uint32_t pair = border / kBorders;
   if (address == backbone_reflector_address(site_, shard_, number_)) return &reflectors_[pair].link();
@@ -101,12 +116,42 @@ const Link* CoreRouter::link_with(Ipv4Address address, uint32_t border) {
 bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
   const auto arp = wire::parse_arp(frame.payload);
   const auto border = arp ? border_at(arp->sender) : std::nullopt;
-  if (!border) return false;
+  if (!border) return arp && answer_for_asbr(from, *arp);
   learn(*border, from, frame.source);
   const Link* link = link_with(arp->target, *border);
   if (arp->operation != wire::ArpOperation::request || link == nullptr) return true;
   send_arp(*link, frame.source,
            {wire::ArpOperation::reply, link->hop().from, arp->target, frame.source, arp->sender});
+  return true;
+}
+
+bool CoreRouter::answer_labelled_ping(const wire::EthernetFrame& frame) {
+  const auto mpls = wire::parse_mpls(frame.payload);
+  const auto packet =
+      mpls && mpls->label == 0 && mpls->bottom ? wire::parse_ipv4(mpls->payload) : std::nullopt;
+  const auto border =
+      packet && packet->protocol == wire::Protocol::icmp ? border_at(packet->source.v4()) : std::nullopt;
+  if (!border) return false;
+  auto ping = wire::parse_icmp(*packet);
+  const Link* own = link_with(packet->destination.v4(), *border);
+  if (!ping || ping->kind != wire::kEchoRequest.ipv4 || own == nullptr ||
+      frame.destination != own->hop().from || reflectors_.front().session().running() != Running::yes)
+    return true;
+  ping->kind = wire::kEchoReply.ipv4;
+  Link link = *own;
+  const wire::IpHeader header{packet->destination, packet->source, wire::Protocol::icmp, 64};
+  wire::write_icmp(wire::add_ip_frame(link, link.hop(), header, ping->size()), header, *ping);
+  return true;
+}
+
+bool CoreRouter::answer_for_asbr(Endpoint from, const wire::Arp& arp) {
+  if (!context_.plan.has_asbrs() || arp.operation != wire::ArpOperation::request ||
+      arp.target != backbone_reflector_address(site_, shard_, number_))
+    return false;
+  Link link = reflectors_.front().link();
+  link.learn(from);
+  send_arp(link, arp.sender_mac,
+           {wire::ArpOperation::reply, link.hop().from, arp.target, arp.sender_mac, arp.sender});
   return true;
 }
 

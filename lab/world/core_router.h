@@ -8,6 +8,7 @@
 
 #include "lab/speakers/backbone_reflector.h"
 #include "lab/speakers/foreign_reflector.h"
+#include "wire/arp.h"
 
 namespace perch::lab {
 
@@ -23,9 +24,12 @@ class CoreRouter {
 
  private:
   [[nodiscard]] std::optional<uint32_t> border_at(Ipv4Address address) const;
+  SecondSession* second_session_with(uint32_t border);
   void learn(uint32_t border, Endpoint gate, const MacAddress& mac);
   const Link* link_with(Ipv4Address address, uint32_t border);
   bool on_arp(Endpoint from, const wire::EthernetFrame& frame);
+  bool answer_labelled_ping(const wire::EthernetFrame& frame);
+  bool answer_for_asbr(Endpoint from, const wire::Arp& arp);
   // From that border, or else from another sandbox. False unless it is for one of the site's.
   bool forward_to_sandbox(Time now, std::optional<uint32_t> border, const wire::IpPacket& packet);
 

@@ -137,6 +137,7 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
   if (plan_.has_borders() &&
       core_routers_[at.site * kReflectors + reflector].on_frame(now, from, frame, customer))
     return;
+  if (frame.type == wire::EtherType::mpls) return on_frame_for_asbr(arrived, at, frame);
   if (!is_for(reflector, frame)) return;
   if (customer != nullptr && frame.type == wire::EtherType::arp)
     customer->peer(reflector).on_arp(frame.payload);
@@ -168,7 +169,8 @@ void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Byte
   const CustomerIndex for_backbone = mpls->label - backbone_label(plan_.customer(0));
   const CustomerIndex for_sandbox = mpls->label - sandbox_label(plan_.customer(0));
   if (for_backbone < customers_.size()) {
-    const bool addressed_rightly = outer.destination.v4() == reflector_address(at.site, raw(at.role));
+    const bool addressed_rightly =
+        !plan_.has_asbrs() && outer.destination.v4() == reflector_address(at.site, raw(at.role));
     traffic_.on_packet(now, {user_of_label(plan_.customer(for_backbone), outer.source.v4()), 0}, at.role,
                        *inner, addressed_rightly);
   } else if (for_sandbox < customers_.size() && plan_.customer(for_sandbox).name.site != at.site) {
@@ -178,6 +180,21 @@ void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Byte
   } else {
     traffic_.on_packet(now, {kNobody, 0}, at.role, *inner, false);
   }
+}
+
+// Only a label of this very ASBR leads to the customer's VPN.
+void Inlet::on_frame_for_asbr(Time now, SwitchId at, const wire::EthernetFrame& frame) {
+  const PeerIndex asbr = raw(at.role);
+  Customer* sender = sender_of(frame);
+  if (sender == nullptr || frame.destination != backbone_reflector_mac(sender->plan().shard, asbr) ||
+      !sender->peer(asbr).running())
+    return;
+  const auto mpls = wire::parse_mpls(frame.payload);
+  const auto inner = mpls && mpls->bottom ? wire::parse_ip(mpls->payload) : std::nullopt;
+  if (!inner) return;
+  const CustomerIndex labelled_for = mpls->label - asbr_label(plan_.customer(0), asbr);
+  const bool is_known = plan_.has_asbrs() && labelled_for < customers_.size();
+  traffic_.on_packet(now, {is_known ? labelled_for : kNobody, 0}, at.role, *inner, is_known);
 }
 
 // A flood ends here: it would cost a namesake packets that nothing in its own site explains.

@@ -35,6 +35,7 @@ class Inlet {
   void learn(Customer& customer, PeerIndex peer, const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame);
   void on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame);
+  void on_frame_for_asbr(Time now, SwitchId at, const wire::EthernetFrame& frame);
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
   [[nodiscard]] CustomerIndex user_of_label(const CustomerPlan& labelled_for, Ipv4Address sender) const;
   void send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet);

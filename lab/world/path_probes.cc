@@ -49,9 +49,16 @@ std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
 
 void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex peer, Endpoint io_node) {
   if (customer == nullptr) return;
-  if (probe.target != address_of(customer->plan(), peer, End::peer, probe.target.family)) return;
+  const CustomerPlan& plan = customer->plan();
+  Link link = customer->peer(peer).link();
+  if (plan.behind_asbrs && is_reflector(peer) &&
+      probe.target == IpAddress::from(backbone_reflector_address(plan.name.site, plan.shard, peer))) {
+    link.speak_as(backbone_reflector_mac(plan.shard, peer));
+  } else if (probe.target != address_of(plan, peer, End::peer, probe.target.family)) {
+    return;
+  }
   for (const Endpoint to : probe.is_flooded ? customer->io_nodes() : std::span<const Endpoint>(&io_node, 1))
-    send_reply(probe, customer->peer(peer).link(), to);
+    send_reply(probe, link, to);
 }
 
 std::optional<wire::IpPacket> parse_echo(const wire::EthernetFrame& frame, PeerIndex gateway) {

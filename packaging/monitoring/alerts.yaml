@@ -158,6 +158,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: the packets of {{ $value }} customers to another PE draw ICMP unreachable"}
+      - alert: PerchAsbrUnfit
+        expr: max by (site) (perch_asbr_faults) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: an ASBR may not carry its customers' packets ({{ $value }} faults)"}
       - alert: PerchRoutesDropped
         expr: >
           label_replace(max by (site) (perch_customers_refusing_routes) > 0, "problem", "routes_refused", "", "")

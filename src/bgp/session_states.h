@@ -23,6 +23,7 @@ struct SessionStates {
   std::optional<RefusedRoute> refused;
   std::vector<Ipv4Address> former_borders;  // of another pair than its own, which it has yet to leave
   uint32_t clients = 0;                     // of a border, lost ones included
+  std::vector<std::string> asbr_faults;     // of a border, in words; a session that is down is none
 };
 
 // What a scrape reads of one peer.

@@ -185,7 +185,7 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
   return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
-                   refresh_reflectors_at_, next_timer()});
+                   refresh_reflectors_at_, ping_at_, next_timer()});
 }
 
 Time Border::next_timer() const {

@@ -67,6 +67,11 @@ class Border {
   [[nodiscard]] bool has_taken_leave() const;
   [[nodiscard]] const bgp::Session* session_with(Ipv4Address peer) const;
 
+  // An ASBR shows that it takes labelled frames by answering pings under a label. Call the first before
+  // poll().
+  std::vector<Ipv4Address> take_asbrs_to_ping(Time now);
+  void note_answer_of(Ipv4Address asbr);
+
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
@@ -162,7 +167,7 @@ class Border {
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
-    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_);
+    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, unanswered_pings_, ping_at_);
   }
 
   bool finish_loading(bool is_sound);
@@ -199,6 +204,8 @@ class Border {
 
   // border_asbrs.cc
   void review_asbrs();
+  [[nodiscard]] bool ignores_pings(Ipv4Address asbr) const;
+  [[nodiscard]] std::vector<std::string> faults_of_asbrs() const;
   void tell_clients_of_asbrs(Time now);
 
   // border_losses.cc
@@ -262,7 +269,9 @@ class Border {
   Time reflectors_refreshed_at_{};
   bool has_dropped_copies_ = false;
   Arrivals arrivals_;
-  std::vector<Ipv4Address> lost_asbrs_;               // in order: those that are not in step
+  std::vector<Ipv4Address> lost_asbrs_;              // in order: those that are not in step, or ignore pings
+  std::map<Ipv4Address, uint8_t> unanswered_pings_;  // of each ASBR that is up
+  Time ping_at_ = kNever;
   std::optional<Ipv4Address> next_to_tell_of_asbrs_;  // while some clients have yet to hear of a change
 
   // Derived from the above.

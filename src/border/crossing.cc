@@ -1,5 +1,6 @@
 #include "border/crossing.h"
 
+#include "bgp/asbr_communities.h"
 #include "bgp/reflector_notes.h"
 #include "bgp/render.h"
 #include "bgp/tenant_mark.h"
@@ -50,7 +51,7 @@ bool keep_what_crosses(const Crossing& crossing, Attributes& attributes) {
   erase_if(attributes.large_communities, [&](const LargeCommunity& each) {
     if (bgp::is_reflector_note(each)) return !bgp::is_part_of_tenant_mark(Target{uint64_t{each.first} << 32});
     return each.global == crossing.own_asn &&
-           (each.first == kPreferenceFunction || each.first == kSiteFunction);
+           (each.first == bgp::kPreferenceFunction || each.first == bgp::kSiteFunction);
   });
   if (crossing.graceful_shutdown) attributes.add(routing::kGracefulShutdown);
   return std::ranges::any_of(attributes.extended_communities, bgp::is_route_target);
@@ -59,7 +60,8 @@ bool keep_what_crosses(const Crossing& crossing, Attributes& attributes) {
 void tell_preference(config::Asn own_asn, uint32_t local_pref, Attributes& attributes) {
   if (local_pref == routing::kDefaultLocalPref) return;
   const bool is_low = local_pref < routing::kDefaultLocalPref;
-  attributes.add(LargeCommunity{own_asn, kPreferenceFunction, is_low ? kLowPreference : kHighPreference});
+  attributes.add(
+      LargeCommunity{own_asn, bgp::kPreferenceFunction, is_low ? bgp::kLowPreference : bgp::kHighPreference});
   for (int i = 0; is_low && i < kPrependsForLowPreference; ++i) attributes.as_path.prepend(own_asn);
   if (local_pref == 0) attributes.add(routing::kGracefulShutdown);
 }
@@ -80,14 +82,14 @@ std::optional<Buffer> Crossing::outward(Bytes of_a_client) const {
   if (!keep_what_crosses(*this, *attributes)) return std::nullopt;
   tell_preference(own_asn, std::exchange(attributes->local_pref, {}).value_or(routing::kDefaultLocalPref),
                   *attributes);
-  attributes->add(LargeCommunity{own_asn, kSiteFunction, site_number});
+  attributes->add(LargeCommunity{own_asn, bgp::kSiteFunction, site_number});
   attributes->as_path.prepend(own_asn);
   return encode(*attributes);
 }
 
 std::optional<Buffer> Crossing::inward(Attributes attributes) const {
   const bool is_loop = attributes.as_path.count(own_asn) != 0 ||
-                       attributes.has(LargeCommunity{own_asn, kSiteFunction, site_number});
+                       attributes.has(LargeCommunity{own_asn, bgp::kSiteFunction, site_number});
   if (is_loop || attributes.as_path.neighbour() != asn || !keep_what_crosses(*this, attributes))
     return std::nullopt;
   attributes.local_pref = attributes.has(routing::kGracefulShutdown) ? 0 : routing::kDefaultLocalPref;

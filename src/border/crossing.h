@@ -1,18 +1,11 @@
 #pragma once
 
-// What becomes of a route's attributes between the site and an ASBR. These are rules 20 to 24 of rules.md.
+// What becomes of a route's attributes between the site and an ASBR. These are rules 21 to 24 of rules.md.
 
 #include "border/path.h"
 #include "config/asbrs.h"
 
 namespace perch::border {
-
-// Large communities of the site's AS, by their second number. They carry what eBGP would lose.
-inline constexpr uint32_t kPreferenceFunction = 4364;  // the third number is one of the two below
-inline constexpr uint32_t kLowPreference = 50;
-inline constexpr uint32_t kHighPreference = 200;
-inline constexpr uint32_t kSiteFunction =
-    4365;  // the third is the number of the site that the route has left
 
 struct Crossing {
   config::Asn own_asn = 0;

@@ -132,7 +132,8 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
               if (!path || tag.has_label_stack) {
                 withdraw(key, tag, prefixes);
                 const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
-                if (!is_client() && (tag.has_label_stack || !may_name(next_hop)))
+                if (!is_client() && (tag.has_label_stack || !may_name(next_hop)) &&
+                    (!is_asbr() || crossing_->inward(update.attributes)))
                   unusable_.add(tag, next_hop, prefixes);
                 return;
               }
@@ -154,16 +155,17 @@ std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel
                                   const bgp::Update& update, Bytes body) {
   const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
   const bool is_damaged = update.damage == bgp::Damage::treat_as_withdraw;
+  // First, as an ASBR may send our own routes back with their next hops.
+  std::optional<Buffer> crossed;
+  if (is_asbr() && !is_damaged) {
+    context.rib.charge(kCrossingCost);
+    crossed = crossing_->inward(update.attributes);
+    if (!crossed) return std::nullopt;
+  }
   if (is_damaged || !may_name(next_hop)) {
     if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
     counters_.last_damaged = is_damaged ? update.damaged : bgp::AttributeType::next_hop;
     return std::nullopt;
-  }
-  std::optional<Buffer> crossed;
-  if (is_asbr()) {
-    context.rib.charge(kCrossingCost);
-    crossed = crossing_->inward(update.attributes);
-    if (!crossed) return std::nullopt;
   }
   // A reflector's copy of the route of a site that we peer with could only outvote that site's withdrawal.
   const auto reflect_unless_from = [&](std::span<const Ipv4Address> clusters) {

@@ -75,6 +75,7 @@ bgp::SessionStates Border::session_states() const {
       states.has_reflector_fallen |= session.resets() > 0;
     }
   }
+  states.asbr_faults = faults_of_asbrs();
   if (restart_.active() && restart_.stage() >= Restart::Stage::awaiting_outside) {
     // Our own address stands for the clients. A replacement takes an empty list for none at all.
     states.untold = {key_of(sibling_.session().settings().router_id).digest()};

@@ -18,6 +18,7 @@ class UnusableRoutes {
   void add(const bgp::VpnTag& tag, const IpAddress& next_hop, std::span<const Prefix> prefixes);
   void remove(config::RouteDistinguisher rd, std::span<const Prefix> prefixes);
 
+  [[nodiscard]] bool empty() const { return routes_.empty(); }
   void visit(const auto& visitor) const {
     for (const auto& [key, route] : routes_) visitor(key.second, via_of(key.first, route));
   }

@@ -75,6 +75,9 @@ void measure_borders(const Cell& cell, Metrics& metrics) {
   const auto lacks_routes = [](const SessionFault& fault) { return fault.kind == "border_lacks_routes"; };
   metrics.add({"borders_lacking_routes", "Borders that have dropped routes for lack of memory."},
               static_cast<size_t>(std::ranges::count_if(find_border_faults(cell), lacks_routes)));
+  metrics.add(
+      {"asbr_faults", "Faults of ASBRs whose sessions are up."},
+      static_cast<size_t>(std::ranges::count(find_border_faults(cell), "asbr_unfit", &SessionFault::kind)));
 }
 
 void measure_sessions(const Cell& cell, const WellCustomers& well, Metrics& metrics) {

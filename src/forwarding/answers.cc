@@ -24,7 +24,7 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
       (packet.source == packet.destination || forwarder_.links_.pes().watches(packet.source.v4())))
     return refer_to_control(packet.source);
   if (is_from_core && message->kind == wire::kEchoReply.ipv4 && message->parameter == wire::kPingOfPe &&
-      forwarder_.table_.pings(packet.source.v4()))
+      (forwarder_.table_.pings(packet.source.v4()) || interfaces_.config().outline().border()))
     return refer_to_control(packet.source);
   if (is_from_core)
     forwarder_.refusals_.note(now_, *message, interfaces_.core_address(), forwarder_.table_.remote_pes());

@@ -1,5 +1,6 @@
 #include "forwarding/pe_watch.h"
 
+#include "config/asbrs.h"
 #include "forwarding/exit.h"
 
 namespace perch::forwarding {
@@ -29,9 +30,13 @@ std::optional<wire::Hop> hop_toward(Time now, Ipv4Address pe, uint64_t attempt, 
 // With no body its reply would be all zeros, for which routers do not agree on the checksum.
 void ping_pe(Time now, Ipv4Address pe, const Interfaces& interfaces, Neighbours& neighbours,
              wire::FrameSink& out) {
-  if (const auto hop = hop_toward(now, pe, now.time_since_epoch().count(), interfaces, neighbours))
+  const config::Router& router = interfaces.config().outline();
+  const bool is_asbr = router.border() && config::asbr_at(router.site, pe) != nullptr;
+  if (const auto hop = is_asbr ? neighbours.hop_to(interfaces.core(), IpAddress::from(pe))
+                               : hop_toward(now, pe, now.time_since_epoch().count(), interfaces, neighbours))
     wire::add_probe_frame(out, *hop, interfaces.core_address(), pe,
-                          {wire::kEchoRequest.ipv4, wire::kPingOfPe, bytes_of("perch")});
+                          {wire::kEchoRequest.ipv4, wire::kPingOfPe, bytes_of("perch")},
+                          is_asbr ? wire::ProbeBy::label : wire::ProbeBy::icmp);
 }
 
 void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,

@@ -21,6 +21,7 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
   for (const Ipv4Address reflector : states.reflectors_down) report.add_reflectors_down(reflector.value);
   for (const Ipv4Address border : states.former_borders) report.add_former_borders(border.value);
   report.set_clients(states.clients);
+  for (const std::string& fault : states.asbr_faults) report.add_asbr_faults(fault);
   report.set_has_reflector_fallen(states.has_reflector_fallen);
   report.set_has_fallen_to_full_host(states.has_fallen_to_full_host);
   report.set_shortest_hold_s(states.shortest_hold_s);

@@ -66,7 +66,7 @@ bool flushes_a_reflector(const TableState& table) {
 }
 
 bool admit_same_partners(const ImportRules& a, const ImportRules& b) {
-  return a.targets == b.targets && a.tenancy == b.tenancy && a.policy == b.policy;
+  return a.targets == b.targets && a.tenancy == b.tenancy && a.policy == b.policy && a.asbrs == b.asbrs;
 }
 
 }  // namespace

@@ -242,6 +242,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (plane_.table_.ping_at() <= now_) {
       for (const Ipv4Address pe : plane_.table_.take_pes_to_ping(now_)) links_.ping(now_, pe, *this);
     }
+    if (plane_.border_) {
+      for (const Ipv4Address asbr : plane_.border_->take_asbrs_to_ping(now_)) links_.ping(now_, asbr, *this);
+    }
     poll_links();
     with_bgp([&](auto& bgp) { bgp.poll(now_, *this); });
   }
@@ -269,7 +272,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     });
   }
 
-  void on_answer_to_ping(Ipv4Address pe) override { plane_.table_.note_answer_of(now_, pe); }
+  void on_answer_to_ping(Ipv4Address pe) override {
+    plane_.border_ ? plane_.border_->note_answer_of(pe) : plane_.table_.note_answer_of(now_, pe);
+  }
 
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
     with_bgp([&](auto& bgp) { bgp.on_resolved({circuit, neighbour}); });

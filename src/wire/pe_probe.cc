@@ -32,12 +32,15 @@ void add_probe_frame(FrameSink& out, const Hop& hop, Ipv4Address from, Ipv4Addre
                      const IcmpMessage& message, ProbeBy by) {
   const IpHeader header{IpAddress::from(from), IpAddress::from(to), Protocol::icmp, 64, kNetworkControl};
   const size_t size = kIpv4HeaderBytes + message.size();
-  const size_t overhead = by == ProbeBy::tunnel ? kMplsInUdpBytes : 0;
-  Writer room(add_ethernet_frame(out, hop, EtherType::ipv4, overhead + size));
-  if (by == ProbeBy::tunnel) {
-    const MplsEntry entry{.label = kLabelOfProbes, .traffic_class = kNetworkControl >> 5};
+  const size_t overhead = by == ProbeBy::tunnel  ? kMplsInUdpBytes
+                          : by == ProbeBy::label ? kMplsEntryBytes
+                                                 : 0;
+  Writer room(add_ethernet_frame(out, hop, by == ProbeBy::label ? EtherType::mpls : EtherType::ipv4,
+                                 overhead + size));
+  const MplsEntry entry{.label = kLabelOfProbes, .traffic_class = kNetworkControl >> 5};
+  if (by == ProbeBy::tunnel)
     write_mpls_in_udp(room, {from, to, from.value ^ to.value, entry, kNetworkControl}, size);
-  }
+  if (by == ProbeBy::label) write_mpls(room, entry);
   write_ip(room, header, message.size());
   write_icmp(room.extend(message.size()), header, message);
 }

@@ -30,8 +30,8 @@ class PeProbe {
 std::optional<IcmpMessage> reply_to_probe(const IcmpMessage& message, Ipv4Address own);
 
 // A backbone that drops ICMP must still pass MPLS in UDP. A reply goes as its probe came.
-enum class ProbeBy : uint8_t { icmp, tunnel };
-inline constexpr uint32_t kLabelOfProbes = 0;  // IPv4 Explicit NULL (RFC 3032), which is no VPN's
+enum class ProbeBy : uint8_t { icmp, tunnel, label };  // the last is for an ASBR
+inline constexpr uint32_t kLabelOfProbes = 0;          // IPv4 Explicit NULL (RFC 3032), which is no VPN's
 
 void add_probe_frame(FrameSink& out, const Hop& hop, Ipv4Address from, Ipv4Address to,
                      const IcmpMessage& message, ProbeBy by = ProbeBy::icmp);

@@ -186,6 +186,28 @@ TEST_F(BorderPairs, AreRefusedWhileANodeHasTheLastRelease) {
   EXPECT_THAT(site.get("/v1/status")["problems"].dump(), HasSubstr("host-7 speaks formats 5-5"));
 }
 
+TEST_F(BorderPairs, TakeAnAsbrOnlyOnceNoNodeHasTheLastRelease) {
+  have_pairs(1);
+  const auto restart_and_add_asbr = [&] {
+    site.machine("host-7").kill();
+    site.start("host-7");
+    site.run_for(5s);
+    return set_pairs(
+        1,
+        Json::parse(
+            R"({"peers": [{"address": "100.64.0.2", "role": "asbr", "asn": 64600, "targets": ["64600:*"]}]})"));
+  };
+  site.stage.of_0_2_1.insert("host-7");
+  EXPECT_THAT(restart_and_add_asbr().message(),
+              HasSubstr("ASBR only once every node is upgraded, but host-7"));
+  site.stage.of_0_2_1.clear();
+  EXPECT_EQ(restart_and_add_asbr().status, 200);
+  site.run_for(2s);
+  EXPECT_EQ(site.get("/v1/status")["format"], 6);
+  have_pairs(1);
+  EXPECT_EQ(site.get("/v1/status")["format"], 5);
+}
+
 TEST_F(BorderPairs, AreRefusedWhileAControllersReleaseIsUnknown) {
   have_pairs(1);
   const Names controllers = site.names("controller");

@@ -50,7 +50,7 @@ int main(int argc, char** argv) {
   app.add_option("--forwarding", chosen_variant().forwarding, "Who forwards at every site")
       ->check(CLI::IsMember({"gate", "host"}));
   app.add_option("--backbone", chosen_variant().backbone, "With whom the sandboxes peer")
-      ->check(CLI::IsMember({"direct", "borders"}));
+      ->check(CLI::IsMember({"direct", "borders", "asbrs"}));
   app.add_option("--border-pairs", chosen_variant().border_pairs, "Of each site that has borders")
       ->check(CLI::Range(1U, perch::lab::kMaxBorderPairs));
   app.add_flag("--plain", chosen_variant().is_plain, "Switches send plain VXLAN, which kernels forward");

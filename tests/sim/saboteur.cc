@@ -36,7 +36,7 @@ std::optional<wire::IpPacket> innermost(const wire::IpPacket& packet) {
 
 bool is_data_frame(Bytes bytes) {
   const auto frame = wire::parse_ethernet(bytes);
-  const auto packet = frame ? wire::parse_ip(*frame) : std::nullopt;
+  const auto packet = frame ? wire::parse_ip_or_labelled(*frame) : std::nullopt;
   const auto inner = packet ? innermost(*packet) : std::nullopt;
   return inner && lab::read_packet(*inner);
 }

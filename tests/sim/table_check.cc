@@ -7,6 +7,7 @@
 #include "wire/arp.h"
 #include "wire/bfd.h"
 #include "wire/ip_frame.h"
+#include "wire/mpls.h"
 
 namespace perch::sim {
 namespace {
@@ -168,7 +169,7 @@ bool TableCheck::may_run_bfd(const Machine& gate, Customer& customer, wire::BfdP
 
 bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
-  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  const auto packet = ethernet ? wire::parse_ip_or_labelled(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
   const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
   if (const auto bfd = packet ? wire::parse_bfd(*packet) : std::nullopt) {

@@ -15,8 +15,7 @@ struct Variant {
   [[nodiscard]] lab::Scenario applied_to(lab::Scenario scenario) const {
     if (!forwarding.empty()) scenario.fleet.forwarding = forwarding;
     if (is_plain) scenario.load.framing = lab::LoadFraming::plain;
-    if (!backbone.empty())
-      scenario.fleet.backbone = backbone == "borders" ? lab::Backbone::borders : lab::Backbone::direct;
+    if (!backbone.empty()) scenario.fleet.backbone = lab::backbone_named(backbone);
     if (border_pairs != 0) scenario.fleet.border_pairs = border_pairs;
     return scenario;
   }

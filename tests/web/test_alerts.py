@@ -47,6 +47,7 @@ SERIES_OF_PROBLEM = {
     "tunnel_refused": "perch_customers_with_refused_tunnels{}",
     "left_drained": "perch_nodes_left_drained{}",
     "fast_path_lost": "perch_nodes_without_fast_path{}",
+    "asbr_unfit": "perch_asbr_faults{}",
     "routes_refused": "perch_customers_refusing_routes{}",
     "border_lacks_routes": "perch_borders_lacking_routes{}",
     "rpki_caches_lost": 'perch_rpki_problem{problem="rpki_caches_lost"}',

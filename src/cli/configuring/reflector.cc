@@ -10,8 +10,10 @@
 #include "bgp/reflector_notes.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
+#include "cli/configuring/asbr.h"
 #include "cli/configuring/reflector_borders.h"
 #include "cli/failure.h"
+#include "config/asbrs.h"
 #include "config/numbering.h"
 #include "config/route_targets.h"
 #include "config/text.h"
@@ -570,6 +572,7 @@ std::string reflector_config(std::string_view daemon, const config::Document& do
   for (const config::BorderPeer& peer : peers) {
     if (std::ranges::count(all, peer.address) == 0) all.push_back(peer.address);
   }
+  std::ranges::copy(config::asbrs_of(site), std::back_inserter(all));
   if (all.empty())
     give_up(Cause::failed, "the site has no reflectors; list them in site.borders.peers or site.reflectors");
   const auto chosen = address.empty() ? all.front() : Ipv4Address::parse(address);
@@ -577,6 +580,8 @@ std::string reflector_config(std::string_view daemon, const config::Document& do
     give_up(Cause::bad_input, "{} is not a reflector of site {}, which has {}", address, site.name,
             fmt::join(all, ", "));
   }
+  if (const config::BorderPeer* asbr = config::asbr_at(site, *chosen))
+    return asbr_config(daemon, site, *asbr);
   Reflector reflector{site.asn, *chosen};
   if (const auto peer = std::ranges::find(peers, *chosen, &config::BorderPeer::address); peer != peers.end())
     reflector.borders = BorderClients(site, *peer);

@@ -56,10 +56,10 @@ std::string BorderClients::for_bird() const {
   return out;
 }
 
-std::string BorderClients::for_frr() const {
+std::string BorderClients::for_frr(std::string_view group) const {
   std::string out;
   for (const auto& [name, address] : borders_) {
-    out += fmt::format(" neighbor {0} peer-group perch\n neighbor {0} description {1}\n", address, name);
+    out += fmt::format(" neighbor {0} peer-group {2}\n neighbor {0} description {1}\n", address, name, group);
     if (!session_.md5_password.empty())
       out += fmt::format(" neighbor {} password {}\n", address, password_for("FRR", " "));
     if (session_.bfd) {

@@ -14,7 +14,7 @@ class BorderClients {
 
   // Each builds on the template or peer group `perch`.
   [[nodiscard]] std::string for_bird() const;
-  [[nodiscard]] std::string for_frr() const;
+  [[nodiscard]] std::string for_frr(std::string_view group = "perch") const;
   [[nodiscard]] std::string for_gobgp() const;
 
   [[nodiscard]] bool empty() const { return borders_.empty(); }

@@ -1,5 +1,7 @@
 #include "controller/api/border_views.h"
 
+#include "config/asbrs.h"
+#include "config/route_targets.h"
 #include "config/text.h"
 #include "controller/api/handlers.h"
 #include "controller/site/border_pairs.h"
@@ -53,6 +55,41 @@ std::vector<std::string> border_peers_down(const Customer& border, const Cell& c
   return peers;
 }
 
+// Customers that are `external` in a site where only ASBRs lead outside, and none of whose targets crosses
+// one.
+static std::vector<std::string> customers_without_asbr(const Cell& cell) {
+  const std::vector<config::BorderPeer>& peers = cell.site->borders->peers;
+  std::vector<std::string> names;
+  if (config::asbrs_of(*cell.site).empty() ||
+      std::ranges::count(peers, config::PeerRole::reflector, &config::BorderPeer::role) != 0)
+    return names;
+  const auto crosses = [&](const config::SharedTarget& use) {
+    return std::ranges::any_of(peers,
+                               [&](const auto& peer) { return config::covers(peer.targets, use.target); });
+  };
+  for (const auto& [name, id] : cell.ids) {
+    const config::Customer& customer = cell.customers.at(id).config();
+    if (customer.vpn.external && std::ranges::none_of(config::targets_used_by(customer), crosses))
+      names.push_back(name);
+  }
+  return names;
+}
+
+static void add_asbr_faults(const Cell& cell, std::vector<SessionFault>& faults) {
+  std::set<std::string> messages;
+  for (const auto& [name, id] : cell.border_ids) {
+    if (const proto::ReplicaReport* report = cell.customers.at(id).owner_report())
+      messages.insert(report->session_states().asbr_faults().begin(),
+                      report->session_states().asbr_faults().end());
+  }
+  for (const std::string& message : messages) faults.push_back({"asbr_unfit", printable(message)});
+  std::vector<std::string> customers = customers_without_asbr(cell);
+  if (customers.empty()) return;
+  std::string message = fmt::format(
+      "no ASBR has a target of {}, though vpn.external is set; see site.borders.peers", list_some(customers));
+  faults.push_back({"asbr_unfit", std::move(message), {}, std::move(customers)});
+}
+
 std::vector<SessionFault> find_border_faults(const Cell& cell) {
   std::vector<SessionFault> faults;
   if (!cell.site || !cell.site->borders) return faults;
@@ -76,6 +113,7 @@ std::vector<SessionFault> find_border_faults(const Cell& cell) {
                      "it has room; if this lasts, raise site.borders.memory_mb",
                      name, config::to_string(config::ExtendedCommunity{route.target()}), route.next_hop())});
   }
+  add_asbr_faults(cell, faults);
   return faults;
 }
 

@@ -24,10 +24,10 @@ const std::vector<Keys>& listed_keys() {
        {"description", "identity", "advertise_connected", "max_paths", "acls", "limits", "expected_routes",
         "preferred_host", "border_pair"}},
 
-      {"Vpn", modelled, {"import_targets", "import_policy", "shared_targets", "extranet_targets"}},
       {"Vpn",
-       none,
-       {"export_targets", "export_policy", "hold_s", "backbone_filter", "tunnel_sources", "external"}},
+       modelled,
+       {"import_targets", "import_policy", "shared_targets", "extranet_targets", "external"}},
+      {"Vpn", none, {"export_targets", "export_policy", "hold_s", "backbone_filter", "tunnel_sources"}},
 
       {"Circuit", modelled, {"vni", "vlan", "inner_vlan", "vlan_protocol", "addresses", "shutdown"}},
       {"Circuit",
@@ -61,8 +61,8 @@ const std::vector<Keys>& listed_keys() {
       {"Core",
        none,
        {"vni", "switches", "framing", "subnet", "sandbox_addresses", "gateways", "mtu", "remote_subnets"}},
-      {"Borders", modelled, {"internet_targets"}},
-      {"Borders", none, {"pairs", "addresses", "peers", "memory_mb", "client_password"}},
+      {"Borders", modelled, {"internet_targets", "peers"}},
+      {"Borders", none, {"pairs", "addresses", "memory_mb", "client_password"}},
   };
   return kListed;
 }

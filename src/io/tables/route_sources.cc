@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/archive.h"
+#include "config/asbrs.h"
 #include "config/edge_checks.h"
 #include "config/internet.h"
 #include "config/schema.h"
@@ -92,6 +93,8 @@ class SourceFinder {
     for (const config::Neighbour& peer : customer_.neighbours) add_neighbour(peer);
     for (const config::StaticRoute& route : customer_.static_routes) add_static_route(route);
     for (const config::ExtendedCommunity target : config::imported_targets(config_)) add_target(target);
+    for (const Ipv4Address asbr : config::asbrs_of(config_.site))
+      add_asbr(*config::asbr_at(config_.site, asbr));
     note_keys_of(customer_);
     note_keys_of(customer_.vpn);
     note_keys_of(config_.site);
@@ -166,6 +169,11 @@ class SourceFinder {
     }
     if (vpn.extranet_targets && std::ranges::count(*vpn.extranet_targets, target) != 0)
       sources_.push_back({scope, digest(conditions)});
+  }
+
+  void add_asbr(const config::BorderPeer& asbr) {
+    for (const config::ExtendedCommunity target : config::targets_imported_from(asbr, customer_))
+      sources_.push_back({{Kind::vpn}, digest(asbr.address, asbr.asn, target)});
   }
 
   const config::Router& config_;

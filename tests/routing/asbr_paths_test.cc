@@ -1,0 +1,102 @@
+// The paths that ASBRs give a prefix.
+
+#include <gmock/gmock.h>
+
+#include "config/asbrs.h"
+#include "fixtures.h"
+
+namespace perch::routing::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr ExtendedCommunity kCrossing{0x0002'fbf4'0000'0001};
+constexpr ExtendedCommunity kInner{0x0002'fbf4'0000'0002};
+
+Ipv4Address asbr(uint32_t number) { return {0x64400000 + number}; }
+
+class AsbrPaths : public ::testing::Test {
+ protected:
+  static ImportRules rules(std::initializer_list<uint32_t> asbrs) {
+    ImportRules rules{.policy = Policy::accept_all(), .targets = {{kCrossing, kInner}}};
+    for (const uint32_t number : asbrs) rules.asbrs.push_back({asbr(number), {kCrossing}});
+    return rules;
+  }
+
+  static config::RouteDistinguisher rd_of(uint32_t by, uint64_t rd) {
+    return config::rd_by_way_of(asbr(by), config::RouteDistinguisher{rd});
+  }
+
+  void announce(uint32_t by, config::RouteDistinguisher rd, size_t path_length = 1,
+                ExtendedCommunity target = kCrossing) {
+    Attributes attributes;
+    for (size_t i = 0; i < path_length; ++i) attributes.as_path.prepend(64600);
+    attributes.add(target);
+    const Via via{rd, {NextHop::Kind::backbone, IpAddress::from(asbr(by)), {}, config::Label{100 + by}}};
+    table.announce(border, via, attributes, {&route, 1});
+  }
+
+  // Each next hop's number, negative for a backup.
+  std::vector<int> hops() const {
+    std::vector<int> numbers;
+    for (const NextHop& hop : table.lookup(route.address)) {
+      EXPECT_EQ(raw(hop.label) - 100, hop.address.octets[3]);
+      numbers.push_back(hop.is_backup ? -hop.address.octets[3] : hop.address.octets[3]);
+    }
+    return numbers;
+  }
+
+  Table table;
+  PeerId border = table.add_peer(address("100.64.9.1"), Protocol::ibgp, rules({1, 2, 3}));
+  Prefix route = prefix("10.0.0.0/24");
+};
+
+TEST_F(AsbrPaths, TheBestByAnotherIsTheBackupHoweverManyThereAre) {
+  for (size_t length = 1; length <= 6; ++length) announce(1, rd_of(1, length), length);
+  EXPECT_THAT(hops(), ElementsAre(1));
+  announce(3, rd_of(3, 1), 9);
+  EXPECT_THAT(hops(), ElementsAre(1, -3));
+  announce(2, rd_of(2, 1), 8);
+  EXPECT_THAT(hops(), ElementsAre(1, -2));
+  table.withdraw(border, rd_of(2, 1), {&route, 1});
+  EXPECT_THAT(hops(), ElementsAre(1, -3));
+  EXPECT_THAT(table.lookup_from_backbone(route.address, asbr(1), {&kCrossing, 1}).next_hops,
+              ::testing::SizeIs(2));
+}
+
+TEST_F(AsbrPaths, EqualOnesShareTheRds) {
+  int by_first = 0;
+  for (uint64_t rd = 0; rd < 200; ++rd) {
+    for (const uint32_t by : {1, 2}) announce(by, rd_of(by, rd));
+    EXPECT_THAT(hops(), ::testing::AnyOf(ElementsAre(1, -2), ElementsAre(2, -1)));
+    by_first += hops().front() == 1;
+    for (const uint32_t by : {1, 2}) table.withdraw(border, rd_of(by, rd), {&route, 1});
+  }
+  EXPECT_NEAR(by_first, 100, 25);
+}
+
+TEST_F(AsbrPaths, TwoThatShareAPrefixNeedNoBackup) {
+  table.configure({.max_paths = 2});
+  for (const uint32_t by : {1, 2}) announce(by, rd_of(by, 1));
+  EXPECT_THAT(hops(), ::testing::UnorderedElementsAre(1, 2));
+}
+
+TEST_F(AsbrPaths, OnlyItsOwnWordByATargetThatCrossesLeadsToOne) {
+  announce(1, config::RouteDistinguisher{1});
+  announce(1, rd_of(2, 2));
+  announce(4, rd_of(4, 3));
+  announce(1, rd_of(1, 4), 1, kInner);
+  EXPECT_EQ(table.routes(), 0);
+}
+
+TEST_F(AsbrPaths, OneThatTheConfigRemovesIsNoLongerAKnownPe) {
+  announce(1, rd_of(1, 1));
+  table.configure({});
+  table.set_import_rules(border, rules({2}));
+  while (table.has_work()) table.work();
+  EXPECT_EQ(table.routes(), 0);
+  EXPECT_FALSE(table.known_pes().contains(Time{1s}, asbr(1)));
+}
+
+}  // namespace
+}  // namespace perch::routing::testing
