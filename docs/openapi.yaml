@@ -16,7 +16,7 @@ paths:
   /v1/status:
     get:
       summary: The verdict, the counts and each problem. Answered even without a leader
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: &error {$ref: "#/components/responses/Error"}
@@ -34,7 +34,7 @@ paths:
         move_failed. A move's `cause` is requested, drain, refill, unprotected, crowded, preferred, racks, idle_gate, load, room,
         standby, lagging or cut_link. Only a move of the owner alone has `pause_s`, and a follower may get the event before that
         is known.
-      x-role: operator
+      x-role: reader
       parameters:
         - {name: after, in: query, schema: &count {type: integer, minimum: 0}}
         - {name: wait_s, in: query, schema: {type: integer, minimum: 0, maximum: 10}}
@@ -51,14 +51,14 @@ paths:
   /v1/incidents:
     get:
       summary: The last ten faults that customers felt, the latest first
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Incidents"}}}}
         default: *error
   /v1/metrics/circuits:
     get:
       summary: Every circuit's counters, for Prometheus
-      x-role: operator
+      x-role: reader
       parameters: [*of_customer]
       responses: &metrics
         "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
@@ -66,7 +66,7 @@ paths:
   /v1/metrics/peers:
     get:
       summary: Every peer's counters, for Prometheus
-      x-role: operator
+      x-role: reader
       parameters: [*of_customer]
       responses: *metrics
   /v1/moves:
@@ -75,7 +75,7 @@ paths:
       description: >
         The totals outlive a leader. It is cheap enough to poll every few milliseconds. Each of `copies_diverged` is a replica
         that could not replay its owner's journal, which is a bug in Perch, or that refused the state of another build.
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}}
         default: *error
@@ -83,7 +83,7 @@ paths:
   /v1/ticket:
     get:
       summary: A ticket for one change and all its tries
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}}
         default: *error
@@ -116,21 +116,21 @@ paths:
   /v1/config:
     get:
       summary: The whole site as one document
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}}}
         default: *error
   /v1/identities:
     get:
       summary: What must differ from other sites'
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Identities"}}}}
         default: *error
   /v1/site:
     get:
       summary: The site's own config
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}}
         default: *error
@@ -145,7 +145,8 @@ paths:
   /v1/history:
     get:
       summary: Revisions, oldest first
-      x-role: operator
+      x-role: reader
+      parameters: [*of_customer]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/History"}}}}
         default: *error
@@ -153,7 +154,7 @@ paths:
     parameters: [{name: revision, in: path, required: true, schema: *count}]
     get:
       summary: One revision, with its differences
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
@@ -161,12 +162,14 @@ paths:
     post:
       summary: Makes the config what it was at a revision
       description: >
-        With `based_on`, 409 unless that is the latest revision.
-      x-role: admin
+        With `customer`, only that customer, and without `to` it undoes the last change of it, which must be the caller's and no
+        rollback. `only` undoes that one revision. With `based_on`, 409 unless that is the latest revision. A provisioner gets 403
+        unless all that would be undone is its own.
+      x-role: provisioner
       parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, *keep_tokens, *compared]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [to], properties: {to: *count, based_on: *count}}}}
+        content: {application/json: {schema: {type: object, properties: {to: *count, based_on: *count, customer: *text, only: *count}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
@@ -188,13 +191,14 @@ paths:
     post:
       summary: Keeps a revision that awaits confirmation
       description: >
-        409 if it is too late.
+        409 if it is too late. Without `revision` or `customer` it is the latest that the caller may confirm, and 409 if it may
+        confirm another that is open.
       x-role: provisioner
       parameters: [*ticket]
       requestBody:
-        content: &revision {application/json: {schema: {type: object, properties: {revision: *count}}}}
+        content: {application/json: {schema: {type: object, properties: {revision: *count, customer: *text}}}}
       responses:
-        "200": {description: OK, content: *revision}
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {revision: *count}}}}}
         default: *error
   /v1/backup:
     get:
@@ -222,10 +226,10 @@ paths:
       summary: Customers by name, without their config
       description: >
         `deleting` lists deleted customers that may still be routing. The borders are apart, as `borders`.
-      x-role: operator
+      x-role: reader
       parameters:
         - {name: node, in: query, schema: *text, description: With any part on this node}
-        - {name: search, in: query, schema: *text, description: "Part of a name, a VNI, or an address or prefix on a circuit"}
+        - {name: search, in: query, schema: *text, description: "Part of a name or description; a VNI, AS, route target or RD; or the address or prefix of a circuit, a switch or a sandbox"}
         - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow, a standby gate or a session"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: All unless given}
         - &after {name: after, in: query, schema: *text, description: The `next` of the page before}
@@ -235,7 +239,7 @@ paths:
   /v1/borders:
     get:
       summary: The site's borders, whose `sessions` are those to routers outside
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Borders"}}}}
         default: *error
@@ -257,7 +261,7 @@ paths:
       summary: Where the customers are; cheap enough to follow closely
       description: >
         With `since`, only those that have changed, unless `whole` is true.
-      x-role: operator
+      x-role: reader
       parameters:
         - {name: since, in: query, schema: *text, description: The `cursor` of the last answer}
       responses:
@@ -499,7 +503,7 @@ paths:
   /v1/nodes:
     get:
       summary: Controllers, hosts and I/O nodes
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}}
         default: *error
@@ -507,7 +511,7 @@ paths:
     parameters: [*name]
     get:
       summary: One node
-      x-role: operator
+      x-role: reader
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
         default: *error
@@ -524,7 +528,7 @@ paths:
         node can take. `toward` names nodes to fill first. While a patch holds the site, `next` has the large tables of those
         nodes copied ahead, once this drain is done. A dry run only says what would block it. That, and a new drain that is not
         `for_patch`, also list in `short` what the rest would lack at the peak with one more node or rack `lost`, and in `unrated`
-        the nodes without `capacity_pps`.
+        the nodes without `capacity_pps`. A shortage of `cpu` is in percent of a core.
       x-role: operator
       parameters: [*ticket, *dry_run]
       requestBody:
@@ -558,7 +562,7 @@ paths:
         too slow; the node has stopped reporting; a switch still sends a customer's frames to it; or, unless it is `unprotected`
         or `for_patch`, it would leave an owner and its shadow on one machine. It is `done` when the node holds nothing, and its
         former customers are as protected as before.
-      x-role: operator
+      x-role: reader
       responses: *drains
   /v1/refill:
     post:
@@ -635,7 +639,7 @@ paths:
       summary: The reports of the last ten runs of `perch patch`, the latest first
       description: >
         A run that has not said how it ended is `killed` once it has been silent for 10 s, or another has begun.
-      x-role: operator
+      x-role: reader
       responses:
         "200":
           description: OK
@@ -669,8 +673,9 @@ paths:
               required: [name, role, sha256]
               properties:
                 name: *text
-                role: &role {enum: [admin, provisioner, operator, customer]}
+                role: &role {enum: [admin, provisioner, operator, reader, customer]}
                 customer: *text
+                expires_in_s: {type: integer, minimum: 1}
                 sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
       responses: *principal
   /v1/tokens/{name}:
@@ -678,7 +683,7 @@ paths:
     delete:
       summary: Revokes a token
       description: >
-        409 for the last admin. `in_node_file` says that `admin_token_sha256` names it.
+        409 for the last admin that does not expire. `in_node_file` says that `admin_token_sha256` names it.
       x-role: admin
       parameters: [*ticket]
       responses: *deleted
@@ -1059,6 +1064,7 @@ components:
         table_capacity_bytes: *count
         group: *count
         capacity_pps: *count
+        cpu_percent: {type: integer, description: "Of one core, as the median of the last minute"}
         counters: &counts {type: object, additionalProperties: *count}
         drain: {$ref: "#/components/schemas/Drain"}
     Drains:
@@ -1072,7 +1078,7 @@ components:
           items:
             type: object
             required: [resource, lost, nodes, needed, capacity, message]
-            properties: {resource: {enum: [packets, memory, tables, nodes]}, lost: *text, nodes: *names, needed: *count,
+            properties: {resource: {enum: [packets, cpu, memory, tables, nodes]}, lost: *text, nodes: *names, needed: *count,
                          capacity: *count, message: *text}
     Drain:
       type: object
@@ -1311,7 +1317,7 @@ components:
           type: object
           properties: {state: {enum: [admin_down, down, init, up]}, interval_ms: *count, detection_ms: *count}
 
-    Principal: {type: object, required: [name, role], properties: {name: *text, role: *role, customer: *text, state: {enum: [valid, suspended]}}}
+    Principal: {type: object, required: [name, role], properties: {name: *text, role: *role, customer: *text, expires_unix_s: *count, state: {enum: [valid, suspended, expired]}}}
     Tokens:
       type: object
       required: [tokens]

@@ -144,6 +144,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
+| [a-night-alone](a-night-alone.md) | A patch begins a wave only if the longest so far would fit its window, tries waves out with customers on them, and sends the site its report with each renewal of its claim. |
 | [a-rack-in-one-handover](a-rack-in-one-handover.md) | All of a customer's members leave a drained rack in one handover, each wave goes to the racks that are patched, and only large tables are copied ahead. |
 | [a-short-manual](a-short-manual.md) | `docs/` holds only what an operator needs. Runs are in the journal, developers' detail is beside the code, and the lists of entries and bugs are generated. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
@@ -156,6 +157,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [not-known-to-work](not-known-to-work.md) | Evidence of a fault is a problem, even if every session is up at each look. A mere lack of evidence is listed as untested, and changes no verdict. |
+| [one-customers-rollback](one-customers-rollback.md) | A rollback has an extent, which may be one customer or one revision. Other changes pass a trial if they would also be valid once every trial had lapsed. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
 | [one-release-back](one-release-back.md) | Commit af2ea8cd is release 0.2.1, and the code that took sessions over from 0.2.0 is gone. What 0.2.0 stored still opens. |

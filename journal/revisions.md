@@ -59,7 +59,7 @@ controller does. The leader writes the time left once a second instead, and its 
 the election, but never early.
 
 Refusing only the edits that touch the same customers was the first plan. But another customer could take the VNI that
-the unconfirmed change gave up, and the rollback would fail when it is most needed. All edits wait.
+the unconfirmed change gave up, and the rollback would fail when it is most needed. All edits waited, until [each was tried against the way back](one-customers-rollback.md).
 
 ## What a backup needs
 

@@ -87,7 +87,10 @@ function page(view) {
 }
 
 // "acme 10.1.0.0/16" looks for a route. Anything else looks for customers and nodes, "ams/acme" in one site.
+// Text in quotes is looked for as it is.
 function search(text) {
+  const [, literal] = text.match(/^"(.+)"$/) ?? [];
+  if (literal) return void (location.hash = url("customers") + query({ search: literal }));
   const [subject, prefix] = text.split(/\s+/);
   const [, site, name] = subject.match(/^([^/]+)\/(.*)/) ?? [];
   const namesSite = site && (siteNamed(site) || !/^[\d.]+$|:/.test(site));  // and not a prefix's address

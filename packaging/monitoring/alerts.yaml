@@ -189,6 +189,10 @@ groups:
         expr: min by (site) (perch_certificate_left_seconds) < 90 * 86400
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: a node's certificate expires within 90 days"}
+      - alert: PerchTokenExpiring
+        expr: max by (site) (perch_tokens_expiring) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} tokens are about to expire"}
       - alert: PerchNotScraped
         expr: up{job=~"perch.*"} == 0
         for: 15m

@@ -47,6 +47,8 @@ struct Arguments {
   bool share_targets = false;
   bool keep_tokens = false;
   std::optional<uint64_t> revision;
+  std::optional<uint64_t> only_revision;
+  double expires_in_s = 0;
   std::optional<uint32_t> pairs;
   std::string comment;
   PatchArguments patch;

@@ -81,6 +81,13 @@ Column short_duration(const char* title, const char* key) {
           }};
 }
 
+Column expiry_column() {
+  return {"EXPIRES", [](const Json& token) -> std::string {
+            if (!token.contains("expires_unix_s")) return "never";
+            return fmt::format("{:%FT%TZ}", fmt::gmtime(token.at("expires_unix_s").get<std::time_t>()));
+          }};
+}
+
 void Table::print(const Json& rows) {
   std::vector<std::vector<std::string>> lines;
   const auto add_line = [&](const auto& cell_of) {

@@ -33,6 +33,9 @@ struct Column {
 // Of a field in seconds, which may be absent.
 Column short_duration(const char* title, const char* key);
 
+// Of a token.
+Column expiry_column();
+
 // Prints rows as they come. A column is as wide as its widest cell so far.
 class Table {
  public:

@@ -31,6 +31,12 @@ class Syntax : public CommandLine {
   }
 
  private:
+  CLI::Option* add_customer_option(CLI::App& command, const char* description) {
+    return command.add_option("--customer", arguments_.customer, description)
+        ->check([](const std::string& name) { return name.empty() ? "is empty" : ""; })
+        ->type_name("[SITE/]NAME");
+  }
+
   void add_common_options() {
     app_.set_version_flag("--version", build_name());
     app_.add_option("--config", arguments_.api.config,
@@ -62,7 +68,9 @@ class Syntax : public CommandLine {
     add("nodes", nodes, "The controllers, hosts and I/O nodes", "nodes");
     add_filter(add("find", find, "List the customers that match, in whatever site; exits 1 if none does",
                    "find acme"),
-               "search", "Part of a name, a VNI, or an address or prefix on a circuit")
+               "search",
+               "Part of a name or description; a VNI, AS, route target or RD; or the address or prefix of a "
+               "circuit, a switch or a sandbox")
         ->required();
     add("check", check,
         "List the VPNs that span sites; exits 1 if sites' numbers, addresses or targets collide", "check");
@@ -81,10 +89,12 @@ class Syntax : public CommandLine {
 
   void add_revisions() {
     auto& applying = with_fleet_checks(
-        with_edit_options(add("apply", apply, "Store a site or customers: all of the file, or nothing",
+        with_edit_options(add("apply", apply, "Store a site or customers: all of the files, or nothing",
                               "apply -f customers.yaml --confirm-within 5m --wait")));
     applying
-        .add_option("-f,--file", arguments_.files, "YAML or JSON, one for each site; - is standard input")
+        .add_option(
+            "-f,--file", arguments_.files,
+            "YAML or JSON files, or folders of them; - is standard input. Each site gets one revision")
         ->type_name("FILE")
         ->required();
     // Applies a file that is out of date. Off, as that undoes others' changes. Give it once `perch diff`
@@ -94,15 +104,27 @@ class Syntax : public CommandLine {
     CLI::App& comparing =
         add("diff", diff, "Show what applying a file would change", "diff -f customers.yaml");
     comparing.add_flag("--prune", arguments_.prune, "As for apply");
-    comparing.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
-    add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
-        .add_option("revision", arguments_.revision, "By default the latest such");
-    add("history", history, "The latest revisions of the config, or what one of them changed", "history 12")
-        .add_option("revision", arguments_.revision);
-    auto& undoing = with_edit_options(
-        add("rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"));
-    undoing.add_option("revision", arguments_.revision,
-                       "By default the one before the latest, if that is yours");
+    comparing.add_option("-f,--file", arguments_.files, "As for apply, but of one site")
+        ->type_name("FILE")
+        ->required();
+    auto& keeping = add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm");
+    add_customer_option(keeping, "The one that has changed this customer")
+        ->excludes(keeping.add_option("revision", arguments_.revision,
+                                      "By default the latest such, if no other is open"));
+    auto& past = add("history", history, "The latest revisions of the config, or what one of them changed",
+                     "history 12");
+    add_customer_option(past, "Only those that have changed this customer")
+        ->excludes(past.add_option("revision", arguments_.revision));
+    auto& undoing =
+        with_edit_options(add("rollback", rollback, "Make the config what it was, as a new revision",
+                              "rollback --customer acme --check"));
+    auto* to = undoing.add_option("revision", arguments_.revision,
+                                  "By default the one before the latest, if that is yours");
+    auto* one =
+        add_customer_option(undoing, "Only this customer; by default its last change, if that is yours");
+    undoing.add_option("--only", arguments_.only_revision, "Undo this one revision, and keep the later ones")
+        ->type_name("REVISION")
+        ->excludes(to, one);
     undoing.add_flag("--unchecked", arguments_.unchecked,
                      "Do not compare its public prefixes with the other sites'");
     auto& renaming = with_edit_options(
@@ -431,11 +453,14 @@ class Syntax : public CommandLine {
     create.add_option("name", arguments_.name, "What the audit log will call its holder")->required();
     create
         .add_option("--role", arguments_.role,
-                    "A provisioner changes customers; an operator reads, drains, moves and fences; a "
+                    "A provisioner changes customers; an operator reads, drains, moves and fences; a reader "
+                    "only reads; a "
                     "customer reads its own sandbox")
         ->required()
-        ->check(CLI::IsMember({"admin", "provisioner", "operator", "customer"}));
+        ->check(CLI::IsMember({"admin", "provisioner", "operator", "reader", "customer"}));
     create.add_option("--customer", arguments_.customer, "For the role customer");
+    add_duration(create, "--expires", arguments_.expires_in_s, "End it after this long, such as 12h or 90d")
+        ->check(CLI::Range(1.0, 1e9).description(""));
     create.add_option("-o,--out", arguments_.file, "A new file")->required()->type_name("FILE");
     add(token, "list", list_tokens, "The tokens that are not revoked", "token list");
     add(token, "revoke", revoke_token, "End a token at once", "token revoke acme-noc")

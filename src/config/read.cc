@@ -2,6 +2,7 @@
 
 #include "config/cost.h"
 #include "config/one_line.h"
+#include "config/problems.h"
 #include "config/route_targets.h"
 #include "config/schema.h"
 #include "config/tree.h"
@@ -233,6 +234,33 @@ Result<Document, Problem> parse_document(std::string_view text) {
   auto document = read_document(text);
   if (!document) return with_unseen_cause(text, document.error());
   return document;
+}
+
+std::vector<Problem> problems_in(std::string_view text) {
+  const auto whole = parse_document(text);
+  if (whole) return {};
+  std::vector<Problem> problems{whole.error()};
+  const auto tree = Tree::parse(text);
+  if (!tree || tree->root().kind != Kind::map) return problems;
+  const auto try_alone = [&]<class Part>(const Node& node, Part part, const std::string& path) {
+    Outcome problem = TreeReader(*tree).read(node, part);
+    if (!problem) problem = validate(part);
+    if constexpr (std::same_as<Part, Customer>) problem = problem ? problem : check_cost(part);
+    if (!problem) return;
+    Problem found = problem->under(path);
+    if (found.line == 0) found.line = tree->line_of(found.path);
+    found = with_unseen_cause(text, found);
+    if (found.path != whole.error().path || found.line != whole.error().line) problems.push_back(found);
+  };
+  const auto entries = tree->children(tree->root());
+  for (size_t i = 0; i < entries.size(); i += 2) {
+    if (tree->key(entries[i]) == "site") try_alone(entries[i + 1], Site{}, "site");
+    if (tree->key(entries[i]) != "customers" || entries[i + 1].kind != Kind::list) continue;
+    for (size_t index = 0; const Node& customer : tree->children(entries[i + 1]))
+      try_alone(customer, Customer{}, fmt::format("customers[{}]", index++));
+  }
+  std::ranges::stable_sort(problems, {}, &Problem::line);
+  return problems;
 }
 
 uint32_t line_of(std::string_view text, std::string_view path) {

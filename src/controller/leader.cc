@@ -294,7 +294,7 @@ void Leader::tick(Time now) {
   fences.tick();
   patch.tick(tokens);
   catalog.vacated().tick();
-  end_lapsed_trial(cell, catalog, options.wall_clock());
+  end_lapsed_trials(cell, catalog, options.wall_clock());
   sweep_.tick();
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
 }

@@ -127,6 +127,8 @@ void measure_nodes(const Leader& leader, Metrics& metrics) {
               static_cast<size_t>(std::ranges::count_if(leader.cell.fleet.nodes(), [](const auto& entry) {
                 return entry.second.up && !entry.second.paths.fast_path_fault.empty();
               })));
+  metrics.add({"tokens_expiring", "Tokens that are in the last tenth of their lives."},
+              leader.tokens.expiring().size());
   if (const auto left_s = leader.certificates_left_s(); !left_s.empty()) {
     metrics.add({"certificate_left_seconds", "Until the first of the nodes' certificates expires."},
                 static_cast<double>(std::ranges::min_element(left_s, {}, [](const auto& each) {

@@ -234,6 +234,7 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   }
   node::Settings settings = settings_for(config, incarnation);
   settings.take_new_controllers = watch_controllers(config.file, Role::io);
+  settings.cpu_time = runtime::thread_cpu_time;
   settings.fast_path = name_of(offloaded->hook());
   settings.fast_path_reason = offloaded->reason();
   spdlog::info("event=fast_path hook={} cause={:?}", settings.fast_path, settings.fast_path_reason);

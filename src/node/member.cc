@@ -186,6 +186,7 @@ Time Member::send_report(Time now) {
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
+  if (all && settings_.cpu_time) (*body.mutable_counters())["cpu_us"] = settings_.cpu_time() / 1us;
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   fabric_.report_links(body);
   fabric_.report_detours(body);

@@ -426,11 +426,11 @@ class Doctor:
     def final_tables__a_route_is_missing(self):
         self._diary["end"][0]["tables"][self.customer.name]["reflector-frr"].pop()
 
-    def _trial(self, ending, status, *reads, revision=10**6):
+    def _trial(self, ending, status, *reads):
         """It changed 1 to 2 at the start. Each read is so many seconds later, and has that value."""
         self._only_faults()
         self._diary["trial"].append({
-            "before": 1, "value": 2, "revision": revision, "start": self._start, "applied": self._start, "ending": ending,
+            "before": 1, "value": 2, "revision": 10**6, "start": self._start, "applied": self._start, "ending": ending,
             "at": self._start, "status": status,
             "reads": [{"start": self._start + s, "at": self._start + s, "value": value} for s, value in reads]})
 
@@ -450,7 +450,8 @@ class Doctor:
         self._trial("rollback", 200, (0.1, 0))
 
     def confirming__another_change_is_let_in(self):
-        self._trial("lapse", None, revision=max(write.get("revision") or 0 for write in self._writes) - 1)
+        self._trial("lapse", None)
+        self._diary["trial"][-1]["intrusion"] = {"status": 200, "at": self._start + 0.1}
 
     def _life(self):
         """One of the guest's in which a router broke a limit, and which the real faults left alone."""

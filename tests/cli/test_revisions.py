@@ -104,6 +104,89 @@ def test_a_change_is_undone_unless_it_is_confirmed(perch):
     assert "rolled back" in perch("confirm", exits=1).stderr
 
 
+def butcher(vni=999998, **more):
+    return {"name": "butcher", "circuits": [{"name": "shop", "vni": vni, "switches": ["127.0.0.1"], "addresses": ["10.0.0.1/30"]}], **more}
+
+
+def holder_of_token(perch, folder, name, *options):
+    perch("token", "create", name, "--out", folder / f"{name}.yaml", *options)
+    return Perch(folder / f"{name}.yaml")
+
+
+def test_a_provisioner_undoes_its_change_of_one_customer_and_keeps_anothers_order(perch, tmp_path):
+    portal = holder_of_token(perch, tmp_path, "portal", "--role", "provisioner")
+    portal("apply", "-f", "-", stdin=document(bakery("10.9.0.0/17")))
+    perch("apply", "-f", "-", stdin=document(butcher()))
+    assert "--customer" in portal("rollback", exits=1).stderr
+    assert "is by admin" in portal("rollback", "--customer", "butcher", exits=1).stderr
+    assert "+ static_routes[10.9.0.0/16]" in portal("rollback", "--customer", "bakery", "--check").stdout
+    portal("rollback", "--customer", "bakery", "--wait")
+    assert route_in_effect(perch) == "10.9.0.0/16" and "butcher" in perch("get", "customers").stdout
+    assert "already a rollback" in portal("rollback", "--customer", "bakery", exits=1).stderr
+    assert perch("history", "--customer", "butcher").stdout.count("\n") == 2
+
+
+def test_a_trial_holds_up_no_other_customer_and_no_disable(perch, tmp_path):
+    night = holder_of_token(perch, tmp_path, "night", "--role", "operator")
+    perch("apply", "-f", "-", "--confirm-within", "1h", stdin=document(bakery("10.9.0.0/17")))
+    perch("apply", "-f", "-", "--confirm-within", "1h", stdin=document(butcher()))
+    night("disable", "bakery", "10.0.0.2")
+    assert "give its number" in perch("confirm", exits=1).stderr
+    perch("confirm", "--customer", "butcher")
+    perch("rollback", "--customer", "bakery", "--wait")
+    assert route_in_effect(perch) == "10.9.0.0/16"
+    assert perch.json("get", "customer", "bakery")["config"]["neighbours"][0]["shutdown"]
+    assert "unconfirmed" not in perch("status", "--json").stdout
+
+
+def test_a_reader_changes_nothing_and_a_token_ends_when_it_expires(perch, tmp_path):
+    billing = holder_of_token(perch, tmp_path, "billing", "--role", "reader", "--expires", "90d")
+    assert "bakery" in billing("get", "customers").stdout and "never" not in billing("whoami").stdout
+    for command in (["drain", "host-0"], ["ping", "bakery", "10.0.0.2"], ["disable", "bakery", "shop"],
+                    ["patch", "--only", "host", "--run", "true", "--log", tmp_path / "log"]):
+        assert "has the role reader" in billing(*command, exits=1).stderr
+
+    brief = holder_of_token(perch, tmp_path, "brief", "--role", "operator", "--expires", "1s")
+    time.sleep(1)
+    assert "token brief has expired" in brief("status", exits=1).stderr
+    assert "expired" in next(row for row in perch("token", "list").stdout.splitlines() if row.startswith("brief"))
+    hour = holder_of_token(perch, tmp_path, "hour", "--role", "operator", "--expires", "1h")
+    assert "within the window" in hour("patch", "--run", "true", "--until", "+2h", "--dry-run", exits=1).stderr
+
+
+def test_find_knows_descriptions_numbers_and_addresses(perch):
+    circuit = {**butcher()["circuits"][0], "description": "LON/4711 Smithfield", "switches": ["127.0.0.77"]}
+    customer = butcher(circuits=[circuit], neighbours=[{"address": "10.0.0.2", "asn": 4200000077}],
+                       vpn={"import_targets": ["64999:77"], "export_targets": ["64999:77"]})
+    perch("apply", "-f", "-", stdin=document(customer))
+    identity = perch.json("get", "customer", "butcher")["config"]["identity"]
+    for text in ("lon/4711 s", "4200000077", "AS4200000077", "64999:77", "target:64999:77", identity["address"], identity["rd"], "127.0.0.77"):
+        assert [each["name"] for each in perch.json("find", text)["customers"]] == ["butcher"], text
+    perch("find", "64999:78", exits=1)
+
+
+def test_a_folder_is_one_revision_and_all_its_mistakes_are_listed(perch, tmp_path):
+    (tmp_path / "more").mkdir()
+    first, second = tmp_path / "a.yaml", tmp_path / "more/b.json"
+    first.write_text("customers:\n- {name: one, colour: red}\n- {name: two}\n- {name: no name}\n")
+    second.write_text("{")
+    said = perch("apply", "-f", tmp_path, exits=2).stderr
+    assert all(place in said for place in (f"{first}:2: customers[0].colour", f"{first}:4: customers[2].name", f"{second}:")), said
+
+    first.write_text("customers:\n- {name: one}\n- " + json.dumps(butcher(vni=999999)))
+    second.write_text(document({**butcher(vni=999999), "name": "grocer"}))
+    said = perch("apply", "-f", tmp_path, exits=2).stderr
+    assert f"{first}:3: customers[1].circuits[0].vni" in said and f"{second}:1: customers[0].circuits[0].vni" in said, said
+
+    first.write_text(document({"name": "one"}))
+    second.write_text(document({"name": "one"}))
+    assert f"one is in {first} too" in perch("apply", "-f", first, second, exits=2).stderr
+    second.write_text(document(butcher(), bakery(password="<redacted>")))
+    assert "customer butcher" in perch("diff", "-f", tmp_path).stdout
+    done = perch.json("apply", "-f", tmp_path)
+    assert (done["created"], done["unchanged"]) == (["one", "butcher"], 1)
+
+
 def test_a_backup_is_private_and_restores_identities_and_passwords(perch, tmp_path):
     file = tmp_path / "site.backup"
     perch("token", "create", "night-shift", "--role", "operator", "--out", tmp_path / "operator.yaml")

@@ -10,6 +10,27 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST(RoomForAPatch, GoesByTheCpuThatNodesSpendWhateverOn) {
+  TestSite site({.io_nodes = 4, .hosts = 4});
+  site.provision("acme", 8);
+  const auto shortages = [&] {
+    site.run_for(70s);
+    const Json wave{{"nodes", Names{"host-0", "io-0"}}, {"for_patch", true}};
+    return site.call("POST", "/v1/drain?dry_run=true", wave).body["short"];
+  };
+  for (const std::string& name : site.names()) site.stage.cpu_percent[name] = 40;
+  EXPECT_EQ(shortages(), Json::array());
+  for (const std::string& name : site.names("io")) site.stage.cpu_percent[name] = 50;
+  EXPECT_THAT(shortages().dump(),
+              testing::ContainsRegex("other I/O nodes would need (1.99|2.00) cores.* can give 1.70"));
+  EXPECT_NEAR(site.node("io-1")["cpu_percent"], 50, 1);
+
+  site.stage.cpu_percent.clear();
+  site.replace_leader();
+  for (const Json& customer : site.customers()) site.stage.cpu_us_per_s[customer["name"]] = 125'000;
+  EXPECT_THAT(shortages().dump(), HasSubstr("other hosts would need 2.00 cores"));
+}
+
 // Two gates, with ten customers and 400,000 packets/s each.
 class BusyGates : public testing::Test {
  protected:

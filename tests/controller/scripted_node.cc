@@ -375,6 +375,8 @@ void ScriptedNode::report(bool complete) {
     report.set_measured_capacity_pps(stage_.measured_capacity_pps.at(self_.node));
   report.set_is_measured_under_load(stage_.measured_under_load.contains(self_.node));
   report.set_has_budget_to_spare(stage_.with_budget_to_spare.contains(self_.node));
+  if (const auto busy = stage_.cpu_percent.find(self_.node); busy != stage_.cpu_percent.end())
+    (*report.mutable_counters())["cpu_us"] = machine_.now().time_since_epoch() / 100us * busy->second;
   report.set_short_of_cpu(stage_.short_of_cpu.contains(self_.node));
   if (is_gate_) report.set_table_capacity_bytes(stage_.table_capacity_bytes);
   report.set_leaving(departure_.has_value());

@@ -53,6 +53,7 @@ struct Stage {
   std::map<std::string, uint64_t> measured_capacity_pps;
   std::set<std::string> measured_under_load;
   std::set<std::string> short_of_cpu;
+  std::map<std::string, int64_t> cpu_percent;     // by node, for as long as time has run
   std::map<std::string, Time> strangers;          // nodes that the others have tried to meet since then
   std::set<std::string> claim_promotions;         // falsely
   std::map<std::string, uint32_t> packets_per_s;  // by customer

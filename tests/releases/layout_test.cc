@@ -49,6 +49,7 @@ void add_records(Layout& layout) {
   layout.add("etcd-deleted", stored.deleted);
   layout.add("etcd-deletions-since", stored.deletions_since);
   layout.add("etcd-trial-left-ms", stored.trial_left_ms);
+  layout.add("etcd-trials", stored.trials);
   layout.add("etcd-receipts", stored.receipts);
   layout.add("etcd-forgotten-ticket", stored.forgotten_ticket);
   layout.add("etcd-patch", stored.patch);

@@ -46,6 +46,7 @@ SERIES_OF_PROBLEM = {
     "router_flapping": 'perch_sandboxes_flapping{problem="router_flapping"}',
     "tunnel_refused": "perch_customers_with_refused_tunnels{}",
     "left_drained": "perch_nodes_left_drained{}",
+    "token_expiring": "perch_tokens_expiring{}",
     "fast_path_lost": "perch_nodes_without_fast_path{}",
     "asbr_unfit": "perch_asbr_faults{}",
     "routes_refused": "perch_customers_refusing_routes{}",
@@ -95,6 +96,7 @@ FAULTS = [
     ("PerchRpkiLost", 'perch_rpki_problem{problem="no_rpki_data"}', "1x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),
+    ("PerchTokenExpiring", "perch_tokens_expiring{}", "1x20"),
     ("PerchNotScraped", "up{}", "0x20"),
 ]
 

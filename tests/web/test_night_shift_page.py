@@ -50,22 +50,6 @@ def plots(page, pattern, selector):
     eventually(lambda: any(re.match(pattern, text) for text in page.texts(f"{selector} .plot span")))
 
 
-def test_the_report_of_a_patch_that_failed_is_shown(page, site, fleet, tmp_path):
-    perch = Perch(fleet.file)
-    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 7", exits=1)
-    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 8", "--resume", exits=1)
-    try:
-        page.go(f"/site/{site.name}")
-        page.sees("the command for host-0 exited with 8", "#patch")
-        page.sees("Out of service: host-0", "#patch")
-        page.picture("patch")
-        page.go(f"/site/{site.name}/patches")
-        page.sees("exited with 7", ".patch")
-    finally:
-        perch("undrain", "host-0")
-        perch("refill", "host-0")
-
-
 def test_a_peer_is_cleared_disabled_and_enabled_and_its_past_is_shown(page, site):
     peer = site("GET", CUSTOMER)["config"]["neighbours"][0]["address"]
     page.go(f"/site/{site.name}/customer/branch-0/sessions?peer={peer}")
@@ -141,6 +125,22 @@ def test_a_drain_warns_of_what_it_leaves_unprotected_and_an_undrain_refills(page
     page.sees("It holds nothing")
     agree(page, "[data-action=undrain]", "Refill it")
     eventually(lambda: site.nodes()["host-0"]["owners"] > 0)
+
+
+def test_the_report_of_a_patch_that_failed_is_shown(page, site, fleet, tmp_path):
+    perch = Perch(fleet.file)
+    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 7", exits=1)
+    perch("patch", "--only", "host", "--log", tmp_path / "log", "--run", "exit 8", "--resume", exits=1)
+    try:
+        page.go(f"/site/{site.name}")
+        page.sees("the command for host-0 exited with 8", "#patch")
+        page.sees("Out of service: host-0", "#patch")
+        page.picture("patch")
+        page.go(f"/site/{site.name}/patches")
+        page.sees("exited with 7", ".patch")
+    finally:
+        perch("undrain", "host-0")
+        perch("refill", "host-0")
 
 
 def test_after_a_crash_the_page_says_who_felt_it_though_its_controller_died_too(page, site, fleet):

@@ -11,7 +11,7 @@ from running_site import ROOT, running_fleet
 API = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 OPERATIONS = {(method.upper(), path): operation for path, item in API["paths"].items()
               for method, operation in item.items() if method != "parameters"}
-ROLES = ["customer", "operator", "provisioner", "admin"]
+ROLES = ["customer", "reader", "operator", "provisioner", "admin"]
 BAKERY = {"name": "bakery", "circuits": [{"name": "shop", "vni": 999999, "switches": ["127.0.0.1"], "addresses": ["10.0.0.1/30"]}]}
 
 # The method, the path, the body, and the status that is expected. They are made in this order.
@@ -20,6 +20,8 @@ REQUESTS = [
     ("POST", "/v1/confirm", {}, 200),
     ("GET", "/v1/history/1", None, 200),
     ("POST", "/v1/rollback?dry_run=true", {"to": 1}, 200),
+    ("POST", "/v1/rollback?dry_run=true", {"customer": "bakery"}, 200),
+    ("GET", "/v1/history?customer=bakery", None, 200),
     ("POST", "/v1/restore", {"customers": []}, 400),
     ("POST", "/v1/apply?dry_run=true", {"customers": [{"name": "no name"}]}, 400),
     ("POST", "/v1/customers/bakery/disable", {"circuit": "shop", "message": "unpaid"}, 200),
@@ -52,7 +54,7 @@ REQUESTS = [
     ("DELETE", "/v1/patch/mine", None, 200),
     ("DELETE", "/v1/nodes/nobody", None, 200),
     ("DELETE", "/v1/site", None, 409),
-    ("POST", "/v1/tokens", {"name": "baker", "role": "customer", "customer": "branch-1", "sha256": "0" * 64}, 200),
+    ("POST", "/v1/tokens", {"name": "baker", "role": "customer", "customer": "branch-1", "sha256": "0" * 64, "expires_in_s": 60}, 200),
     ("POST", "/v1/tokens/baker/reinstate", None, 200),
     ("DELETE", "/v1/tokens/baker", None, 200),
 ]
@@ -128,7 +130,8 @@ def test_a_borders_claims_fit_their_description():
 
 
 def test_each_operation_takes_the_role_that_is_described(site):
-    tokens = {"customer": site.new_token("customer", "customer", customer="branch-0"), "operator": site.new_token("operator", "operator")}
+    tokens = {"customer": site.new_token("customer", "customer", customer="branch-0"), "operator": site.new_token("operator", "operator"),
+              "reader": site.new_token("reader", "reader", expires_in_s=3600)}
     for (method, path), operation in OPERATIONS.items():
         for role, token in tokens.items():
             # An unknown argument stops a change, but only after the role has been checked.

@@ -15,6 +15,7 @@ void create_token(const Arguments& arguments) {
   Json request{
       {"name", arguments.name}, {"role", arguments.role}, {"sha256", security::hash_token(holder.token)}};
   if (!arguments.customer.empty()) request["customer"] = arguments.customer;
+  if (arguments.expires_in_s != 0) request["expires_in_s"] = static_cast<uint64_t>(arguments.expires_in_s);
 
   // First, so that no token can come to exist that nobody has.
   create_private_file(arguments.file, security::print_context({holder}));
@@ -49,7 +50,7 @@ void reinstate_token(const Arguments& arguments) {
 }
 
 void who_am_i(const Arguments& arguments) {
-  std::vector<Column> columns{{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}};
+  std::vector<Column> columns{{"NAME", "name"}, {"ROLE", "role"}, {"CUSTOMER", "customer"}, expiry_column()};
   if (!is_fleet(arguments.api)) {
     const Json answer = Client(arguments.api).get("/v1/whoami");
     return arguments.json ? print_json(answer) : Table(columns).print(Json::array({answer}));

@@ -9,16 +9,22 @@ namespace {
 
 constexpr size_t kMaxNamed = 10;
 
-std::string site_of_customers(const Target& target, const ConfigFile& file) {
+using SitesByCustomer = std::multimap<std::string, std::string>;
+
+SitesByCustomer sites_by_customer(const Target& target, const ConfigFile& file) {
   const Answers answers = get_each(target, "/v1/identities");
   if (!answers.missing.empty()) {
     give_up(Cause::refused, "cannot tell which site {} is for, and nothing was changed; say it with --site{}",
             file.name, answers.excuses());
   }
-  std::multimap<std::string, std::string> sites;  // by customer
+  SitesByCustomer sites;
   for (const auto& [site, identities] : answers.given) {
     for (const Json& customer : identities.at("customers")) sites.emplace(customer.at("name"), site);
   }
+  return sites;
+}
+
+std::string site_of_customers(const SitesByCustomer& sites, const ConfigFile& file) {
   std::set<std::string> found;
   for (const config::Customer& customer : file.document.customers) {
     if (const size_t count = sites.count(customer.name); count != 1) {
@@ -134,16 +140,31 @@ void refuse_if_any(const std::set<std::string>& found, std::string_view advice) 
 
 }  // namespace
 
-Delivery address(const Target& target, const std::string& path) {
-  ConfigFile file = read_config(path);
-  Target chosen = target;
-  if (is_fleet(target)) {
-    chosen.sites = file.document.site ? file.document.site->name : site_of_customers(target, file);
-    if (std::ranges::count(chosen_sites(target), chosen.sites, &security::SiteContext::name) == 0)
-      file.refuse(0,
-                  fmt::format("site {} is not among yours; say with --site where it is to go", chosen.sites));
+std::vector<Delivery> address(const Target& target, const std::vector<std::string>& paths) {
+  std::vector<ConfigFile> files = read_configs(paths);
+  std::vector<Delivery> deliveries;
+  if (!is_fleet(target)) {
+    deliveries.push_back({join(std::move(files)), Client(target)});
+    return deliveries;
   }
-  return {std::move(file), Client(chosen)};
+  const std::vector<security::SiteContext> known = chosen_sites(target);
+  std::optional<SitesByCustomer> sites;
+  std::vector<std::string> order;
+  std::map<std::string, std::vector<ConfigFile>> by_site;
+  for (ConfigFile& file : files) {
+    if (!file.document.site && !sites) sites = sites_by_customer(target, file);
+    const std::string site = file.document.site ? file.document.site->name : site_of_customers(*sites, file);
+    if (std::ranges::count(known, site, &security::SiteContext::name) == 0)
+      file.refuse(0, fmt::format("site {} is not among yours; say with --site where it is to go", site));
+    if (!by_site.contains(site)) order.push_back(site);
+    by_site[site].push_back(std::move(file));
+  }
+  for (const std::string& site : order) {
+    Target chosen = target;
+    chosen.sites = site;
+    deliveries.push_back({join(std::move(by_site[site])), Client(chosen)});
+  }
+  return deliveries;
 }
 
 std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {

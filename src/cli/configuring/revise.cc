@@ -69,13 +69,35 @@ Json submit(Client& client, const Arguments& arguments, const std::string& path,
   return client.post(path, std::move(body), arguments.dry_run, std::move(query));
 }
 
+// A site names only the first fault. The rest of the file is tried without that customer, and so on.
+[[noreturn]] void refuse_with_all_faults(Client& client, const std::string& path, ConfigFile file,
+                                         Query query, const Failure& first) {
+  constexpr size_t kMostFaults = 20;
+  query["compared"] = "true";
+  std::vector<std::string> faults{file.locate(first.path, first.message)};
+  for (std::string at = first.path; !file.document.backup && file.leave_out_customer_at(at);) {
+    if (faults.size() == kMostFaults) {
+      faults.emplace_back("and perhaps more");
+      break;
+    }
+    try {
+      client.post(path, file.body(), /*dry_run=*/true, query);
+      break;
+    } catch (const Failure& next) {
+      if (next.cause != Cause::bad_input || !next.path.starts_with("customers[")) break;
+      faults.push_back(file.locate(at = next.path, next.message));
+    }
+  }
+  refuse_all(faults);
+}
+
 Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
                  Query query) {
   try {
-    return submit(client, arguments, path, file.body(), std::move(query));
+    return submit(client, arguments, path, file.body(), query);
   } catch (const Failure& failure) {
     if (failure.cause != Cause::bad_input || failure.path == "comment" || failure.details.empty()) throw;
-    file.refuse(config::line_of(file.text, failure.path), failure.message);
+    refuse_with_all_faults(client, path, file, std::move(query), failure);
   }
 }
 
@@ -184,13 +206,7 @@ void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delive
 
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
-  std::vector<Delivery> deliveries;
-  for (std::set<std::string> sites; const std::string& name : files) {
-    const auto& [file, client] = deliveries.emplace_back(address(arguments.api, name));
-    if (!sites.insert(client.site().name).second)
-      file.refuse(0, fmt::format("is a second file for {}; join them, or apply one after the other",
-                                 client.site().name));
-  }
+  std::vector<Delivery> deliveries = address(arguments.api, files);
   for (Delivery& delivery : deliveries) check_that_backup_is_the_sites(arguments, delivery);
   if (std::vector<Delivery> others = check_against_fleet(arguments, deliveries); !others.empty()) {
     rehearse(arguments, deliveries, path, query);
@@ -232,10 +248,33 @@ uint64_t before_latest(const Json& revisions, const std::string& caller, const s
     give_up(Cause::failed,
             "the latest revision, {0}, is by {1} ({2}), and nothing was changed; see `perch {3}history {0}`, "
             "and to "
-            "undo it all the same, run: perch {3}rollback {4}",
+            "undo it all the same, run: perch {3}rollback {4}\nTo undo a change of your own, give --customer "
+            "or --only.",
             before + 1, text_at(latest, "author"), summary_of(latest), site_option, before);
   }
   return before;
+}
+
+void roll_back_a_part(Client& client, Arguments arguments) {
+  Json request = arguments.only_revision ? Json{{"only", *arguments.only_revision}}
+                                         : Json{{"customer", arguments.customer}};
+  if (arguments.revision) request["to"] = *arguments.revision;
+  if (arguments.comment.empty()) {
+    arguments.comment = arguments.only_revision ? fmt::format("of revision {}", *arguments.only_revision)
+                        : arguments.revision
+                            ? fmt::format("of {} to revision {}", arguments.customer, *arguments.revision)
+                            : "of the last change of " + arguments.customer;
+  }
+  const config::Document nothing_else;
+  try {
+    const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
+    report(client, arguments, submit(client, arguments, "/v1/rollback", request.dump(), query),
+           &nothing_else);
+  } catch (const Failure& failure) {
+    if (!failure.message.ends_with("unknown key")) throw;
+    give_up(Cause::failed,
+            "the site's leader is of a release that rolls back only the whole site; nothing was changed");
+  }
 }
 
 void wait_until_former_pairs_are_left(Client& client, double timeout_s) {
@@ -262,7 +301,10 @@ void apply(const Arguments& arguments) {
 }
 
 void diff(const Arguments& arguments) {
-  auto [file, client] = address(arguments.api, arguments.file);
+  std::vector<Delivery> deliveries = address(arguments.api, arguments.files);
+  if (deliveries.size() > 1)
+    give_up(Cause::bad_input, "these files are for several sites; compare one at a time");
+  auto& [file, client] = deliveries.front();
   // It is also how to see what a conflict is about, so it shows what --force would do.
   const Json answer = submit_file(client, {.dry_run = true}, "/v1/apply", file,
                                   with_prune(arguments, {{"diff", "true"}, {"force", "true"}}));
@@ -275,7 +317,8 @@ void diff(const Arguments& arguments) {
 void history(const Arguments& arguments) {
   const Json answer =
       Client(arguments.api)
-          .get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history");
+          .get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history",
+               arguments.customer.empty() ? Query{} : Query{{"customer", arguments.customer}});
   if (arguments.json) return print_json(answer);
   if (!arguments.revision) {
     return Table({{"REVISION", "revision"},
@@ -296,6 +339,7 @@ void history(const Arguments& arguments) {
 
 void rollback(const Arguments& arguments) {
   Client client(arguments.api);
+  if (arguments.only_revision || !arguments.customer.empty()) return roll_back_a_part(client, arguments);
   const Json history = client.get("/v1/history");
   if (history.at("revisions").empty()) give_up(Cause::failed, "nothing has been stored yet");
   const uint64_t to = arguments.revision
@@ -346,7 +390,8 @@ void spread(const Arguments& arguments) {
 }
 
 void confirm(const Arguments& arguments) {
-  const Json request = arguments.revision ? Json{{"revision", *arguments.revision}} : Json::object();
+  Json request = arguments.revision ? Json{{"revision", *arguments.revision}} : Json::object();
+  if (!arguments.customer.empty()) request["customer"] = arguments.customer;
   const Json answer = Client(arguments.api).post("/v1/confirm", request.dump());
   arguments.json ? print_json(answer) : fmt::print("revision {} is confirmed\n", text_at(answer, "revision"));
 }

@@ -715,6 +715,15 @@ void forget_nodes_of_other_builds(const Site& site, PatchLog& log) {
   }
 }
 
+// One that ended in a wave would leave its nodes drained.
+void require_token_until(Site& site, WallClock::time_point until) {
+  const std::time_t ends = site.client.get("/v1/whoami").value("expires_unix_s", std::time_t{0});
+  if (ends != 0 && ends <= WallClock::to_time_t(until)) {
+    give_up(Cause::failed, "your token for {} expires at {}, within the window; nothing was touched",
+            site.name(), format_local_time(WallClock::from_time_t(ends)));
+  }
+}
+
 // As it stands before this run has done anything.
 PatchReport first_report(const Site& site, const PatchLog& log) {
   PatchReport report = log.find_report(site.name()).value_or(PatchReport{.site = site.name()});
@@ -796,6 +805,7 @@ void patch(const Arguments& arguments) {
       options.until ? std::optional(parse_end_of_window(*options.until, WallClock::now())) : std::nullopt;
   std::vector<Site> sites = survey(arguments);
   if (until) {
+    for (Site& site : sites) require_token_until(site, *until);
     fmt::print(stderr, "the window ends at {}, in {}\n", format_local_time(*until),
                format_duration(to_seconds(*until - WallClock::now())));
   }

@@ -78,9 +78,18 @@ std::string require_compatible_build(Site& site, const std::string& version) {
     give_up(Cause::failed,
             "site {} runs release 0.2.0, and must pass through 0.2.1 before {}; nothing was touched",
             site.name(), parts.str(1));
-  if (const uint32_t format = site.client.get("/v1/status").at("format"); !spoken.has(format))
-    give_up(Cause::failed, "build {} speaks formats {}, but site {} is at {}; nothing was touched",
-            parts.str(1), to_string(spoken), site.name(), format);
+  const Json status = site.client.get("/v1/status");
+  if (const uint32_t format = status.at("format"); !spoken.has(format)) {
+    const auto is_trial = [](const Json& problem) { return problem.at("kind") == "unconfirmed"; };
+    const Json problems = status.value("problems", Json::array());
+    give_up(Cause::failed, "build {} speaks formats {}, but site {} is at {}{}; nothing was touched",
+            parts.str(1), to_string(spoken), site.name(), format,
+            std::any_of(problems.begin(), problems.end(), is_trial)
+                ? ", perhaps only until its trials have ended"
+                : "");
+  }
+  if (spoken.newest < kPairsFormat && site.client.get("/v1/whoami").contains("expires_unix_s"))
+    give_up(Cause::failed, "build {} lets a token that expires do nothing; patch with another", parts.str(1));
   return parts.str(1);
 }
 

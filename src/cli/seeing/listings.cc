@@ -110,7 +110,8 @@ void nodes(const Arguments& arguments) {
               {"FORMATS", formats},
               {"DRAIN", "drain/state"},
               {"FAST-PATH", fast_path},
-              {"BORDERS", "borders"}});
+              {"BORDERS", "borders"},
+              {"CPU%", "cpu_percent"}});
 }
 
 void get_customers(const Arguments& arguments) {
@@ -124,8 +125,9 @@ void find(const Arguments& arguments) {
 }
 
 void list_tokens(const Arguments& arguments) {
-  print_list(arguments, "tokens",
-             {name_column(), {"ROLE", "role"}, {"CUSTOMER", "customer"}, {"STATE", "state"}});
+  print_list(
+      arguments, "tokens",
+      {name_column(), {"ROLE", "role"}, {"CUSTOMER", "customer"}, {"STATE", "state"}, expiry_column()});
 }
 
 void check(const Arguments& arguments) {

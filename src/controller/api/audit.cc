@@ -73,7 +73,8 @@ AuditRecord describe(const Request& request, const Response& response, int64_t u
   std::string what = fmt::format("{} {}", request.method, one_word(request.path, kMaxPathBytes));
   if (response.status == 200 || response.status == Audit::kPassedOn) {
     if (!request.parsed)
-      what += fields_of(request.body, {"name", "role", "customer", "to", "unprotected", "nodes"});
+      what += fields_of(request.body,
+                        {"name", "role", "customer", "expires_in_s", "to", "only", "unprotected", "nodes"});
     what += response.summary.empty() ? fields_of(response.body, {"revision", "deleted"})
                                      : " " + legible(response.summary, kMaxTextBytes);
   }

@@ -49,12 +49,15 @@ std::vector<Records> record_groups(const Stored& stored) {
   if (stored.deletions_since) history[keys::kDeletionsSince] = encode(*stored.deletions_since);
   if (!stored.revisions.empty() && stored.revisions.rbegin()->second.trial == Trial::open)
     history[keys::kTrial] = encode(std::max(stored.trial_left_ms, 1u));
+  if (!stored.trials.open.empty()) history[keys::kTrials] = encode(stored.trials);
 
   std::vector<Records> groups{std::move(tokens), precautions(stored), std::move(audit), std::move(history)};
-  std::transform(stored.undos.rbegin(), stored.undos.rend(), std::back_inserter(groups),
-                 [](const auto& undo) {
-                   return Records{{keys::undo(undo.first), undo.second}};
-                 });
+  for (const bool is_on_trial : {true, false}) {
+    for (auto undo = stored.undos.rbegin(); undo != stored.undos.rend(); ++undo) {
+      if (stored.trials.open.contains(undo->first) == is_on_trial)
+        groups.push_back({{keys::undo(undo->first), undo->second}});
+    }
+  }
   return groups;
 }
 

@@ -49,9 +49,6 @@ void refuse_token(LeaderState& leader, Request& request, const Error& why, const
 
 bool may_ask(const Tokens& tokens, const Request& request, Access needed,
              const std::vector<std::string>& names) {
-  if (request.caller.access == Access::provisioning && needed == Access::operations &&
-      request.method == "GET")
-    return true;
   return tokens.allows(request.caller, needed, names.empty() ? "" : names[0]);
 }
 
@@ -78,8 +75,8 @@ void answer_and_audit(const Call& call, Needs needs, Response response, Reply re
 }
 
 // Differs after every request that has changed the config or ended a trial.
-std::pair<Revision, bool> version_of(const Catalog& catalog) {
-  return {catalog.revision(), catalog.history().open_trial() != nullptr};
+std::pair<Revision, size_t> version_of(const Catalog& catalog) {
+  return {catalog.revision(), catalog.history().trials().size()};
 }
 
 void note_change(LeaderState& leader) {
@@ -243,7 +240,7 @@ bool FrontDesk::serve(Visit& visit, SharedAnswers* shared) {
   const Time now = leader_.cell.now();
   if (leader_.tokens.awaits_controllers()) return false;
   if (request.method == "GET" && request.path == "/v1/whoami") {
-    reply_behind_changes(leader_, who_am_i(leader_.cell, request.caller), visit.reply);
+    reply_behind_changes(leader_, who_am_i(leader_, request), visit.reply);
     return true;
   }
   if (leader_.cell.ledger.is_resigning()) return false;

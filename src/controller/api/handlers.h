@@ -85,7 +85,7 @@ Answer create_token(const Call& call);
 Answer revoke_token(const Call& call);
 Answer reinstate_token(const Call& call);
 Answer list_audit(const Call& call);
-Response who_am_i(Cell& cell, const Principal& caller);
+Response who_am_i(LeaderState& leader, const Request& request);
 
 // A blank site whose nodes have reported customers. That is stored, so each new leader knows it at once.
 inline bool awaits_restore(const Cell& cell) {

@@ -1,5 +1,7 @@
 // The requests that read and change config, its history and its backups.
 
+#include <fmt/ranges.h>
+
 #include "config/one_line.h"
 #include "config/secrets.h"
 #include "config/text.h"
@@ -58,12 +60,8 @@ Response invalid_in(std::string document, config::Problem problem) {
           }};
 }
 
-// The path of a problem in a rollback or a renaming is in a document that nobody has seen.
 Response conflict_by_name(const Edit& edit, config::Problem problem) {
-  size_t index = 0;
-  if (std::sscanf(problem.path.c_str(), "customers[%zu]", &index) == 1) {
-    problem.path.replace(0, problem.path.find(']') + 1, edit.document->customers.at(index).name);
-  }
+  problem = with_customers_name(edit, std::move(problem));
   if (edit.is_rollback) problem.message += "; if this undoes several, roll back one revision at a time";
   return conflict(to_string(problem));
 }
@@ -77,8 +75,7 @@ Answer submit(const Call& call, Edit edit, const char* action,
   }
   edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
   // What a trial has given up is among the site's identities still, so its way back stays open.
-  const bool ends_trial = edit.is_rollback && edit.replaces && call.leader.catalog.history().open_trial();
-  if (!edit.only_compares && !edit.renames_tenant && !ends_trial) {
+  if (!edit.only_compares && !edit.renames_tenant && !edit.only_ends_trials) {
     const auto claims = call.leader.public_claims.check(*edit.document, call.flag("compared"),
                                                         call.cell().now() - call.waited);
     if (!claims) return std::nullopt;
@@ -124,6 +121,78 @@ Result<std::optional<Revision>, Response> revision_in(const Json& body, const ch
   if (!body.contains(key)) return std::optional<Revision>();
   if (!body.at(key).is_number_unsigned()) return invalid({key, "must be the number of a revision"});
   return std::optional(Revision{body.at(key).get<uint64_t>()});
+}
+
+Result<std::optional<std::string>, Response> customer_in(const Json& body) {
+  if (!body.contains("customer")) return std::optional<std::string>();
+  if (!body.at("customer").is_string() || !security::is_name(body.at("customer").get<std::string>()))
+    return invalid({"customer", "must be the name of a customer"});
+  return std::optional(body.at("customer").get<std::string>());
+}
+
+struct WayBack {
+  Revision to{};
+  std::optional<Extent> extent;
+};
+
+Result<WayBack, Response> way_back_from_revision(const History& history, Revision only) {
+  const RevisionRecord* record = history.find(only);
+  if (record == nullptr) return not_found(fmt::format("revision {} is not in the history", raw(only)));
+  const WayBack way{Revision{raw(only) - 1}, Extent::of(*record)};
+  if (const auto undone = undone_by_rollback(history, way.to, way.extent); undone.size() > 1) {
+    return conflict(
+        fmt::format("revision {0} by {1} has changed some of the same since; see `perch history {0}`",
+                    raw(undone[1]->revision), undone[1]->signature.author));
+  }
+  return way;
+}
+
+// Unless it is told how far, it undoes only a change of the caller's, and no rollback, so a repeat does no
+// harm.
+Result<WayBack, Response> way_back_for_customer(const Call& call, const std::string& name,
+                                                std::optional<Revision> to) {
+  const RevisionRecord* last = last_change_of(call.leader.catalog.history(), name);
+  if (last == nullptr && call.cell().find(name) == nullptr) return no_such_customer(call.cell(), name);
+  if (to) return WayBack{*to, Extent{{name}}};
+  if (last == nullptr) return conflict(fmt::format("no revision that is still kept has changed {}", name));
+  const Signature& signature = last->signature;
+  const uint64_t before = raw(last->revision) - 1;
+  const bool is_rollback = signature.action == "rollback" && last->trial != Trial::open;
+  if (!is_rollback && signature.author == call.request.caller.name)
+    return WayBack{Revision{before}, Extent{{name}}};
+  return conflict(
+      fmt::format("the last change of {0}, revision {1}, is {2}by {3}, and nothing was changed; to undo it "
+                  "all the same, {3} "
+                  "or an admin can run: perch rollback {4} --customer {0}",
+                  name, before + 1, is_rollback ? "already a rollback, " : "", signature.author, before));
+}
+
+Result<WayBack, Response> way_back_in(const Call& call, const Json& body) {
+  const auto to = revision_in(body, "to");
+  const auto only = revision_in(body, "only");
+  const auto customer = customer_in(body);
+  if (!to || !only || !customer) return !to ? to.error() : !only ? only.error() : customer.error();
+  if (*only && (*to || *customer)) return invalid({"only", "cannot go with `to` or `customer`"});
+  if (*only) return way_back_from_revision(call.leader.catalog.history(), **only);
+  if (*customer) return way_back_for_customer(call, **customer, *to);
+  if (!*to) return invalid({"to", "is required"});
+  return WayBack{**to};
+}
+
+// The latest, among the caller's own unless it is an admin or has none. Other trials that it might mean are
+// put into `rivals`.
+const RevisionRecord* latest_trial(const History& history, const Principal& caller,
+                                   std::vector<uint64_t>& rivals) {
+  const RevisionRecord* own = nullptr;
+  const RevisionRecord* any = nullptr;
+  for (const auto& [revision, record] : history.revisions()) {
+    if (record.trial == Trial::none) continue;
+    any = &record;
+    if (caller.access != Access::admin && record.signature.author != caller.name) continue;
+    if (own != nullptr && own->trial == Trial::open) rivals.push_back(raw(own->revision));
+    own = &record;
+  }
+  return own != nullptr ? own : any;
 }
 
 // By name. They never change, so another thread may read them.
@@ -259,22 +328,24 @@ Answer list_identities(const Call& call) {
         held.back()["public_prefixes"].push_back(to_string(prefix));
     }
   }
-  std::function<std::optional<Changes>()> on_trial = [] { return std::nullopt; };
-  if (const RevisionRecord* trial = catalog.history().open_trial())
-    on_trial = catalog.history().changes_in(*trial);
+  std::vector<std::function<std::optional<Changes>()>> on_trial;
+  for (const auto& [trial, open] : catalog.history().trials())
+    on_trial.push_back(catalog.history().changes_in(*catalog.history().find(trial)));
   Response response = deferred([site = call.cell().site, records = stored_customers(call.cell()),
                                 held = std::move(held), on_trial = std::move(on_trial)] {
     Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& [id, record] : records) view["customers"].push_back(identity_view(record->config));
-    const Changes changes = on_trial().value_or(Changes{});
-    if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
-    for (const auto& change : changes.customers) {
-      if (change.before) view["held"].push_back(identity_view(change.before->config));
+    for (const auto& find_changes : on_trial) {
+      const Changes changes = find_changes().value_or(Changes{});
+      if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
+      for (const auto& change : changes.customers) {
+        if (change.before) view["held"].push_back(identity_view(change.before->config));
+      }
     }
     return view;
   });
-  response.is_bulky = catalog.history().open_trial() != nullptr;
+  response.is_bulky = !catalog.history().trials().empty();
   return response;
 }
 
@@ -295,8 +366,10 @@ Answer delete_customer(const Call& call) { return submit_deletion(call, {.deleti
 
 Answer list_revisions(const Call& call) {
   const History& history = call.leader.catalog.history();
+  const std::string customer = call.argument("customer");
   Json revisions = Json::array();
   for (const auto& [revision, record] : history.revisions()) {
+    if (!customer.empty() && !Extent{{customer}}.meets(record)) continue;
     Json view = revision_view(history, record);
     // The names could be megabytes.
     for (const char* key : {"created", "changed", "deleted"}) view[key] = view[key].size();
@@ -320,22 +393,31 @@ Answer get_revision(const Call& call) {
 
 Answer rollback(const Call& call) {
   if (auto refusal = check_arguments(call)) return refusal;
-  const auto body = object_in(call.request, {"to", "based_on"});
+  const auto body = object_in(call.request, {"to", "based_on", "customer", "only"});
   if (!body) return body.error();
-  const auto to = revision_in(*body, "to");
   const auto based_on = revision_in(*body, "based_on");
-  if (!to || !based_on) return to ? based_on.error() : to.error();
-  if (!*to) return invalid({"to", "is required"});
+  if (!based_on) return based_on.error();
 
   const Catalog& catalog = call.leader.catalog;
   const Signature signature = signature_of(call, "rollback");
   if (const RevisionRecord* done = catalog.history().made_by(signature)) return ok(outcome_view(*done));
+  const auto way = way_back_in(call, *body);
+  if (!way) return way.error();
   if (*based_on && **based_on != catalog.revision()) {
     return conflict(fmt::format("the latest revision is now {}, not {}; see `perch history`",
                                 raw(catalog.revision()), raw(**based_on)));
   }
-  auto edit = rollback_to(catalog.history(), **to);
-  return edit ? submit(call, std::move(*edit), "rollback") : conflict(edit.error().message);
+  const Principal& caller = call.request.caller;
+  for (const RevisionRecord* undone : undone_by_rollback(catalog.history(), way->to, way->extent)) {
+    if (caller.access == Access::admin || undone->signature.author == caller.name) continue;
+    return forbidden(fmt::format("token {} may undo only its own changes, and revision {} is by {}{}",
+                                 caller.name, raw(undone->revision), undone->signature.author,
+                                 way->extent ? "" : "; try --customer or --only"));
+  }
+  auto edit = rollback_to(call.cell(), catalog.history(), way->to, way->extent);
+  if (!edit) return conflict(edit.error().message);
+  edit->may_change_site = caller.access == Access::admin;
+  return submit(call, std::move(*edit), "rollback");
 }
 
 Answer rename_tenant(const Call& call) {
@@ -370,23 +452,34 @@ Answer spread_customers(const Call& call) {
 }
 
 Answer confirm(const Call& call) {
-  const auto body = object_in(call.request, {"revision"});
+  const auto body = object_in(call.request, {"revision", "customer"});
   if (!body) return body.error();
   const auto named = revision_in(*body, "revision");
-  if (!named) return named.error();
+  const auto customer = customer_in(*body);
+  if (!named || !customer) return named ? customer.error() : named.error();
+  if (*named && *customer) return invalid({"customer", "cannot go with `revision`"});
 
   History& history = call.leader.catalog.history();
-  const RevisionRecord* trial = nullptr;
-  for (const auto& [revision, record] : history.revisions()) {
-    if (record.trial != Trial::none && named->value_or(revision) == revision) trial = &record;
-  }
-  if (!trial) return conflict("no such revision awaits confirmation; see `perch history`");
   const Principal& caller = call.request.caller;
+  std::vector<uint64_t> rivals;
+  const RevisionRecord* trial = *named      ? history.find(**named)
+                                : *customer ? last_change_of(history, **customer)
+                                            : latest_trial(history, caller, rivals);
+  if (!trial || trial->trial == Trial::none)
+    return conflict("no such revision awaits confirmation; see `perch history`");
+  const Revision revision = trial->revision;
+  if (!rivals.empty()) {
+    return conflict(fmt::format("this could mean revision {} or {}; give its number, or --customer",
+                                fmt::join(rivals, ", "), raw(revision)));
+  }
   if (caller.access != Access::admin && trial->signature.author != caller.name)
     return forbidden(fmt::format("token {} may confirm only its own revisions", caller.name));
-  if (trial == history.open_trial()) history.end_trial(Trial::confirmed);
-  if (trial->trial == Trial::confirmed) return ok({{"revision", raw(trial->revision)}});
-  return conflict(fmt::format("revision {} has been rolled back; apply it again", raw(trial->revision)));
+  if (history.trials().contains(revision)) {
+    history.end_trial(revision, Trial::confirmed);
+  } else if (trial->trial != Trial::confirmed) {
+    return conflict(fmt::format("revision {} has been rolled back; apply it again", raw(revision)));
+  }
+  return ok({{"revision", raw(revision)}});
 }
 
 Answer get_backup(const Call& call) {
@@ -430,7 +523,8 @@ Answer restore(const Call& call) {
   const bool was_blank = cell.is_blank();
   return submit(call, std::move(*edit), "restore", [&](Applied& applied) {
     restore_records(call.leader, document, *std::move(records), was_blank);
-    if (was_blank && call.leader.catalog.history().open_trial()) applied.record.trial = Trial::open;
+    if (was_blank && call.leader.catalog.history().trials().contains(applied.record.revision))
+      applied.record.trial = Trial::open;
   });
 }
 

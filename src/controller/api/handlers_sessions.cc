@@ -106,10 +106,11 @@ Reply recording_outcome(LeaderState& leader, const Request& request, Ticket tick
 
 // Finds the flag in `document`, to which it adds whatever holds that.
 Result<bool*, Response> shutdown_flag(const Call& call, const Customer& customer, const Json& body,
-                                      config::Document& document) {
+                                      config::Document& document, Switched& switched) {
   const std::string peer = body.value("peer", "");
   const auto address = IpAddress::parse(peer);
   if (body.contains("peer") && !address) return invalid({"peer", "must be an address"});
+  switched = {customer.name(), body.value("circuit", ""), address};
   if (address && customer.is_border()) {
     config::Site& site = document.site.emplace(*call.cell().site);
     const config::BorderId border = site.border_at(customer.config().identity.address.value()).value();
@@ -131,6 +132,7 @@ Result<bool*, Response> shutdown_flag(const Call& call, const Customer& customer
     return invalid({"peer", "a session toward the backbone cannot be disabled for one customer"});
   if (!*place) return no_such("peer", customer, peer);
   config::Neighbour& neighbour = edited.neighbours[**place];
+  switched.circuit = neighbour.circuit;
   neighbour.shutdown_message = body.value("message", "");
   return &neighbour.shutdown;
 }
@@ -143,15 +145,17 @@ Answer set_shutdown(const Call& call, bool shutdown) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (customer == nullptr) return no_such_customer(call.cell(), call.names[0]);
   const auto document = std::make_shared<config::Document>();
-  const auto flag = shutdown_flag(call, *customer, *body, *document);
+  Switched switched;
+  const auto flag = shutdown_flag(call, *customer, *body, *document, switched);
   if (!flag) return flag.error();
   **flag = shutdown;
 
   const char* kind = body->contains("peer") ? "peer" : "circuit";
   const std::string name = body->value(kind, "");
   const std::string message = body->value("message", "");
-  const auto applied = store_edit(call, {.document = document}, shutdown ? "disable" : "enable",
-                                  fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message));
+  const auto applied =
+      store_edit(call, {.document = document, .switched = switched}, shutdown ? "disable" : "enable",
+                 fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message));
   if (!applied) return conflict(to_string(applied.error().problem));
   const RevisionRecord& record = applied->record;
   Response response = ok(

@@ -40,8 +40,8 @@ Json revision_view(const History& history, const RevisionRecord& record) {
                                     fmt::gmtime(std::clamp<int64_t>(signature.unix_time_s, 0, UINT32_MAX)))},
                {"comment", config::without_unicode_controls(signature.comment)},
                {"can_undo", history.can_undo(record.revision)}});
-  if (&record == history.open_trial())
-    view["confirm_within_s"] = std::max(to_seconds(history.trial_left()), 0.0);
+  if (const auto trial = history.trials().find(record.revision); trial != history.trials().end())
+    view["confirm_within_s"] = to_seconds(history.left(trial->second));
   return view;
 }
 

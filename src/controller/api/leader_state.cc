@@ -26,17 +26,18 @@ LeaderState::LeaderState(const Options& options, uint64_t generation, runtime::N
       fences(cell, catalog.vacated(), options.power_status),
       quarantine(cell, drains),
       queries(cell, rate_limits, generation),
-      tokens(cell, stored, options.admin_token_hash, hellos_of(callers)),
+      tokens(cell, stored, options, hellos_of(callers)),
       audit(ledger, stored),
       receipts(ledger, generation, stored),
       patch(cell, stored, std::bind_front(&LeaderState::process_of, this)),
       committed_totals(stored.totals),
       callers_(callers) {
-  cell.check_controllers_read = [this](Format format) -> Result<> {
+  cell.check_controllers_read = [this](Format format, bool must_all_answer) -> Result<> {
     for (const Peer& controller : this->options.controllers) {
       const std::optional<ControllerState> state = heard_from(controller);
-      if (!state) return fail("{} is silent, so its release is not known", controller.name);
-      if (state->newest_format < format)
+      if (!state && must_all_answer)
+        return fail("{} is silent, so its release is not known", controller.name);
+      if (state && state->newest_format < format)
         return fail("{} does not read format {} (its build is {})", controller.name, raw(format),
                     state->build);
     }

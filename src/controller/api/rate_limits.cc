@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kBytesPerRequest = 64 << 10;
 
 Rate rate_of(Access access) {
-  constexpr std::array<uint64_t, 4> kRequestsPerS{50, 500, 5000, 5000};  // by Access
+  constexpr std::array<uint64_t, 5> kRequestsPerS{50, 500, 5000, 5000, 500};  // by Access
   return {kRequestsPerS.at(raw(access)), 2s};
 }
 

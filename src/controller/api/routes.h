@@ -23,7 +23,7 @@ struct Route {
   Answer (*handler)(const Call&);
   Needs needs;
   // The least role that may ask. A customer's token passes only where the first * is its own customer.
-  Access access = method == "GET" ? Access::operations : Access::admin;
+  Access access = method == "GET" ? Access::reading : Access::admin;
   Reports reports = Reports::none;
   // In place of a handler, for a request that a node answers.
   void (*relay)(const Call&, Reply) = nullptr;

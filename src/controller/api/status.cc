@@ -441,7 +441,7 @@ void add_headroom(const Cell& cell, Json& status) {
     if (shortage.resource == "packets") {
       status["problems"].push_back(customers_problem("no_headroom", shortage.message, shortage.nodes, {}));
     } else if (shortage.resource != "nodes") {
-      add_lack(status, "spare memory: " + shortage.message);
+      add_lack(status, (shortage.resource == "cpu" ? "spare CPU: " : "spare memory: ") + shortage.message);
     }
   }
 }
@@ -502,29 +502,55 @@ const Process* silent_gate_after(Revision revision, const LeaderState& leader) {
   return nullptr;
 }
 
-void add_trial(const LeaderState& leader, Json& status) {
+Json trial_problem(const LeaderState& leader, Revision revision, const OpenTrial& trial) {
   const History& history = leader.catalog.history();
-  const RevisionRecord* trial = history.open_trial();
-  if (!trial) return;
-  const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.trial_left()).count();
+  const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.left(trial)).count();
   const std::string when = left_s > 0 ? fmt::format("in {} s", left_s)
-                           : history.obstacle().empty()
+                           : trial.obstacle.empty()
                                ? "now"
-                               : fmt::format("as soon as it can be ({})", history.obstacle());
+                               : fmt::format("as soon as it can be ({})", trial.obstacle);
   std::string message =
-      fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when);
-  std::string command = fmt::format("perch confirm {}", raw(trial->revision));
-  if (const Process* gate =
-          history.obstacle().empty() ? nullptr : silent_gate_after(trial->revision, leader)) {
+      fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(revision), when);
+  std::string command = fmt::format("perch confirm {}", raw(revision));
+  if (const Process* gate = trial.obstacle.empty() ? nullptr : silent_gate_after(revision, leader)) {
     message += fmt::format("; bring {} back, or switch it off and fence it", gate->node);
     command = "perch fence " + gate->node;
   }
-  status["problems"].push_back({{"kind", "unconfirmed"},
-                                {"message", message},
-                                {"nodes", Json::array()},
-                                {"customers", Json::array()},
-                                {"count", 0},
-                                {"command", command}});
+  const std::set<std::string> names = Extent::of(*history.find(revision)).customers;
+  Json problem = customers_problem("unconfirmed", message, {}, {names.begin(), names.end()});
+  problem["command"] = command;
+  return problem;
+}
+
+void add_trials(const LeaderState& leader, Json& status) {
+  const History& history = leader.catalog.history();
+  for (const auto& [revision, trial] : history.trials())
+    status["problems"].push_back(trial_problem(leader, revision, trial));
+  if (!history.has_overtaken_trial()) return;
+  status["format"] = raw(std::max(kPairsFormat, leader.cell.fleet.site_format().format));
+  for (const Peer& peer : leader.options.controllers) {
+    if (const auto state = leader.heard_from(peer); state && state->newest_format < kPairsFormat) {
+      status["problems"].push_back(node_problem(
+          "incompatible_build", peer.name,
+          fmt::format(
+              "{} cannot lead until the revisions on trial are confirmed or rolled back (its build is {})",
+              peer.name, state->build)));
+    }
+  }
+}
+
+void add_tokens(const LeaderState& leader, Json& status) {
+  const std::map<std::string, int64_t> left_s = leader.tokens.expiring();
+  if (left_s.empty()) return;
+  const auto names = std::views::keys(left_s);
+  const int64_t least_s = std::ranges::min(std::views::values(left_s));
+  const std::string when =
+      least_s < 7'200 ? fmt::format("{} s", least_s) : fmt::format("{} h", least_s / 3'600);
+  status["problems"].push_back(customers_problem(
+      "token_expiring",
+      fmt::format("tokens are about to expire, the first in {}: {}; create others, and revoke these", when,
+                  list_some({names.begin(), names.end()})),
+      {}, {}));
 }
 
 }  // namespace
@@ -559,7 +585,8 @@ Json status_view(const LeaderState& leader) {
   add_certificates(leader, status);
   for (const auto& [kind, warning] : leader.options.etcd_warnings())
     status["problems"].push_back(node_problem(kind, leader.options.name, warning));
-  add_trial(leader, status);
+  add_tokens(leader, status);
+  add_trials(leader, status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;
 }

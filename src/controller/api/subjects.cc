@@ -88,6 +88,10 @@ Scope scope_of(const Request& request) {
   const std::string& name = parts[3];
   const std::string& verb = parts[4];
   if (kind == "apply") return of_apply(request);
+  if (kind == "rollback") {
+    if (Subjects named = named_in(request, "customer", "customer").named; !named.empty())
+      return of_customers(std::move(named));
+  }
   if (kind == "rollback" || kind == "restore" || kind == "tenants" || kind == "borders") {
     return {.named = {kAllConfig},
             .if_changed = {kSomeConfig},

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include "security/token.h"
@@ -9,7 +10,8 @@
 namespace perch::controller {
 namespace {
 
-constexpr std::array<std::string_view, 4> kAccessNames{"customer", "operator", "admin", "provisioner"};
+constexpr std::array<std::string_view, 5> kAccessNames{"customer", "operator", "admin", "provisioner",
+                                                       "reader"};
 constexpr size_t kMaxRecords = 100'000;  // revoked ones too
 constexpr char kFirstName[] = "admin";
 constexpr std::string_view kMintedPrefix = "admin@";  // and a controller's name; no client can choose that
@@ -65,10 +67,11 @@ void tell_if_first_token_is_revoked(const Options& options, proto::Hello& hello)
     hello.add_revoked_tokens(fingerprint_of(options.admin_token_hash));
 }
 
-Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
+Tokens::Tokens(Cell& cell, const Stored& stored, const Options& options,
                const std::vector<const proto::Hello*>& hellos)
     : cell_(cell),
-      admin_hash_(admin_hash),
+      wall_clock_(options.wall_clock),
+      admin_hash_(options.admin_token_hash),
       records_(stored.tokens),
       listening_since_(cell.fleet.listening_time(cell.now())) {
   for (const auto& [hash, token] : records_) {
@@ -107,7 +110,7 @@ void Tokens::consult_files(const Options& options, const Stored& stored) {
 }
 
 void Tokens::mint_if_no_admin_works() {
-  if (!files_ || working_admins() > 0) return;
+  if (!files_ || lasting_admins() > 0) return;
   const Result<std::string> hash = files_->mint();
   if (!hash) return spdlog::error("event=no_admin_token cause={:?}", hash.error().message);
   for (auto token = records_.begin(); token != records_.end(); ++token) {
@@ -138,6 +141,10 @@ Result<Principal> Tokens::authenticate(std::string_view token) const {
   // A blank site knows none of the tokens that its operators hold.
   if (found == records_.end()) return fail("{}{}", kNoSuchToken, cell_.is_blank() ? way_in() : "");
   const TokenRecord& record = found->second;
+  if (!record.revoked && has_expired(record)) {
+    return fail("token {} has expired, at {:%FT%TZ}; an admin can create another", record.holder.name,
+                fmt::gmtime(std::clamp<int64_t>(record.lifetime->until, 0, UINT32_MAX)));
+  }
   if (!record.revoked && !is_suspended(record)) return record.holder;
   const std::string advice = may_be_an_admins(record) ? way_in() : "";
   if (record.revoked) return fail("{}{}", kNoSuchToken, advice);
@@ -147,15 +154,36 @@ Result<Principal> Tokens::authenticate(std::string_view token) const {
       record.holder.name, advice);
 }
 
-Principal Tokens::holder_of(std::string_view token) const {
+const TokenRecord* Tokens::find(std::string_view token) const {
   const auto found = records_.find(security::hash_token(token));
-  return found == records_.end() ? Principal{} : found->second.holder;
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+Principal Tokens::holder_of(std::string_view token) const {
+  const TokenRecord* record = find(token);
+  return record != nullptr ? record->holder : Principal{};
+}
+
+bool Tokens::has_expired(const TokenRecord& token) const {
+  return token.lifetime && wall_clock_() >= token.lifetime->until;
+}
+
+std::map<std::string, int64_t> Tokens::expiring() const {
+  const int64_t now = wall_clock_();
+  std::map<std::string, int64_t> left;
+  for (const auto& [hash, token] : records_) {
+    if (!token.lifetime || token.revoked || now >= token.lifetime->until) continue;
+    const auto [from, until] = *token.lifetime;
+    if (now >= until - (until / 10 - from / 10)) left[token.holder.name] = until - now;
+  }
+  return left;
 }
 
 // By id, so that a new customer with an old one's name is not open to the old one's token.
 bool Tokens::allows(const Principal& caller, Access needed, const std::string& customer) const {
   if (caller.access != Access::customer)
-    return caller.access == Access::admin || needed == caller.access || needed == Access::customer;
+    return caller.access == Access::admin || needed == caller.access || needed == Access::customer ||
+           needed == Access::reading;
   const Customer* asked = cell_.find(customer);
   return needed == Access::customer && asked != nullptr && asked->id == caller.customer;
 }
@@ -167,15 +195,18 @@ Tokens::Records::iterator Tokens::find_live(const std::string& name) {
 
 Result<> Tokens::create(const std::string& hash, const TokenRecord& token) {
   if (const auto same = records_.find(hash); same != records_.end()) {
-    if (same->second.revoked || same->second.holder != token.holder)
+    if (same->second.revoked || same->second.holder != token.holder || has_expired(same->second) ||
+        same->second.lifetime.has_value() != token.lifetime.has_value())
       return fail("that token has been used before");
     if (is_suspended(same->second)) vouch_for(same);
     return Ok{};
   }
-  if (find_live(token.holder.name) != records_.end())
+  const auto namesake = find_live(token.holder.name);
+  if (namesake != records_.end() && !has_expired(namesake->second))
     return fail("there is a token {0} already; choose another name, or run: perch token revoke {0}",
                 token.holder.name);
   if (records_.size() >= kMaxRecords) return fail("a site can have {} tokens, revoked ones too", kMaxRecords);
+  if (namesake != records_.end()) end(namesake);
   vouch_for(records_.emplace(hash, token).first);
   return Ok{};
 }
@@ -183,8 +214,8 @@ Result<> Tokens::create(const std::string& hash, const TokenRecord& token) {
 Result<bool> Tokens::revoke(const std::string& name) {
   const auto token = find_live(name);
   if (token == records_.end()) return false;
-  if (is_working_admin(token->second) && working_admins() == 1)
-    return fail("{} is the last admin token; create another first", name);
+  if (is_working_admin(token->second) && !token->second.lifetime && lasting_admins() == 1)
+    return fail("{} is the last admin token that does not expire; create another first", name);
   end(token);
   return true;
 }
@@ -228,7 +259,7 @@ void Tokens::restore(const std::map<std::string, TokenRecord>& tokens) {
   for (const auto& [hash, token] : tokens) {
     if (token.revoked || records_.contains(hash) || records_.size() >= kMaxRecords) continue;
     if (!names.insert(token.holder.name).second) continue;  // a newer token has taken its place
-    cell_.ledger.put(keys::token(hash), records_[hash] = {token.holder, kNoEra});
+    cell_.ledger.put(keys::token(hash), records_[hash] = {token.holder, kNoEra, false, token.lifetime});
   }
 }
 
@@ -292,12 +323,14 @@ void Tokens::mark_revoked(Records::iterator token) {
 }
 
 bool Tokens::is_working_admin(const TokenRecord& token) const {
-  return token.holder.access == Access::admin && !token.revoked && !is_suspended(token);
+  return token.holder.access == Access::admin && !token.revoked && !is_suspended(token) &&
+         !has_expired(token);
 }
 
-ptrdiff_t Tokens::working_admins() const {
-  return std::ranges::count_if(records_,
-                               [this](const auto& entry) { return is_working_admin(entry.second); });
+ptrdiff_t Tokens::lasting_admins() const {
+  return std::ranges::count_if(records_, [this](const auto& entry) {
+    return is_working_admin(entry.second) && !entry.second.lifetime;
+  });
 }
 
 void Tokens::vouch_for(Records::iterator token) {

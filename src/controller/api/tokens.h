@@ -32,7 +32,7 @@ class Tokens {
  public:
   // If the site has never seen the token that node.yaml names, it becomes the token "admin". `hellos` are of
   // the nodes that are connected.
-  Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
+  Tokens(Cell& cell, const Stored& stored, const Options& options,
          const std::vector<const proto::Hello*>& hellos);
 
   // Brings in what the controller keeps outside etcd, if it keeps anything. Call it before any request is
@@ -43,6 +43,9 @@ class Tokens {
 
   // Whose it is or was, whether or not it works. Nameless if the site does not know.
   [[nodiscard]] Principal holder_of(std::string_view token) const;
+
+  // Null if the site does not know it.
+  [[nodiscard]] const TokenRecord* find(std::string_view token) const;
 
   // `customer` is the one that the request is about, if any.
   [[nodiscard]] bool allows(const Principal& caller, Access needed, const std::string& customer) const;
@@ -59,6 +62,9 @@ class Tokens {
   const TokenRecord* reinstate(const std::string& name);
 
   [[nodiscard]] bool is_suspended(const TokenRecord& token) const { return token.era != cell_.era.number; }
+  [[nodiscard]] bool has_expired(const TokenRecord& token) const;
+  // The names of those that are in the last tenth of their lives, each with the seconds that it has left.
+  [[nodiscard]] std::map<std::string, int64_t> expiring() const;
   [[nodiscard]] bool is_revoked(const std::string& name) const;
   [[nodiscard]] bool is_in_node_file(const std::string& name) const;
 
@@ -91,7 +97,7 @@ class Tokens {
 
   Records::iterator find_live(const std::string& name);
   [[nodiscard]] bool is_working_admin(const TokenRecord& token) const;
-  [[nodiscard]] ptrdiff_t working_admins() const;
+  [[nodiscard]] ptrdiff_t lasting_admins() const;  // that work, and do not expire
   [[nodiscard]] bool may_yet_be_called() const;
   [[nodiscard]] std::string way_in() const;
   void admit_first_token();
@@ -101,6 +107,7 @@ class Tokens {
   void mark_revoked(Records::iterator token);
 
   Cell& cell_;
+  std::function<int64_t()> wall_clock_;
   std::string admin_hash_;
   std::shared_ptr<TokenFiles> files_;
   bool is_insecure_ = false;               // everybody is an admin

@@ -271,6 +271,8 @@ Json node_view(const LeaderState& leader, const Node& node) {
   if (!borders.empty()) view["borders"] = borders;
   view["group"] = node.group;
   if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
+  if (const auto us_per_s = node.cpu.us_per_s(); us_per_s && node.up)
+    view["cpu_percent"] = *us_per_s / 10'000;
   if (!node.fast_path.empty()) view["fast_path"] = node.fast_path;
   if (!node.fast_path_reason.empty()) view["fast_path_reason"] = node.fast_path_reason;
   if (!node.paths.fast_path_fault.empty()) {

@@ -55,20 +55,6 @@ std::optional<Problem> inherit_identity(config::Identity& identity, const config
   return problem;
 }
 
-// Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything, and
-// a prune of every customer.
-bool overlaps(const Edit& edit, const RevisionRecord& revision) {
-  if (edit.document->backup) return true;
-  if ((edit.document->site || edit.deletes_site) && revision.site != "unchanged") return true;
-  std::set<std::string_view> named(edit.deletions.begin(), edit.deletions.end());
-  for (const config::Customer& customer : edit.document->customers) named.insert(customer.name);
-  const auto has_named = [&](const std::vector<std::string>& names) {
-    return std::ranges::any_of(names,
-                               [&](const std::string& name) { return edit.prunes || named.contains(name); });
-  };
-  return has_named(revision.created) || has_named(revision.changed) || has_named(revision.deleted);
-}
-
 std::vector<std::string> customers_not_in(const config::Document& document, const Cell& cell) {
   std::map<std::string, CustomerId> others = cell.ids;
   for (const config::Customer& customer : document.customers) others.erase(customer.name);
@@ -168,8 +154,8 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
     return Rejection{{"site", "differs from the stored one, and only an admin may change it"},
                      Rejection::Kind::forbidden};
   Applied applied = describe(edit, *plan);
-  if (auto rejection = check_trial(edit, *plan)) return *rejection;
-  if (plan->empty()) return applied;
+  if (auto rejection = check_trials(edit, *plan)) return *rejection;
+  if (plan->empty()) return update_trials(edit), applied;
   if (const Result<> in_order = edit.check_order ? edit.check_order(applied.record) : Ok{}; !in_order)
     return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
@@ -187,6 +173,7 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   rename_holds(applied.record.renamings);
   applied.record.revision = revision_;
   applied.record.trial = edit.confirm_within ? Trial::open : Trial::none;
+  update_trials(edit);
   history_.add(applied.record, applied.changes, edit.confirm_within.value_or(0s));
   return applied;
 }
@@ -413,20 +400,6 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
 
 // ---- Whether it may
 
-// Only a final rollback may follow a trial: one that lapsed would bring the unconfirmed config back for good.
-// An edit that changes nothing is refused too if the trial's rollback would undo what it asks for.
-std::optional<Rejection> Catalog::check_trial(const Edit& edit, const Plan& plan) const {
-  const RevisionRecord* trial = history_.open_trial();
-  if (!trial || edit.only_compares) return std::nullopt;
-  if (plan.empty() ? !overlaps(edit, *trial) : edit.is_rollback && !edit.confirm_within) return std::nullopt;
-  const char* consequence = plan.empty()       ? "what this asks for is stored, but only on that trial"
-                            : edit.is_rollback ? "its rollback cannot await confirmation too"
-                                               : "nothing else can change until then";
-  return Rejection{{"", fmt::format("revision {} by {} awaits `perch confirm` or `perch rollback`; {}",
-                                    raw(trial->revision), trial->signature.author, consequence)},
-                   Rejection::Kind::conflict};
-}
-
 std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan) const {
   const auto conflict = [](std::string message) {
     return Rejection{{"", std::move(message)}, Rejection::Kind::conflict};
@@ -482,8 +455,8 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
         {"site.core.vni", fmt::format("cannot change until {} has confirmed letting its customers go", gate)},
         Rejection::Kind::not_free_yet};
   }
-  // A customer may take back the targets that it gave up in the latest revision, as no stranger can have had
-  // them since, unless writes were lost.
+  // A customer may take back the targets that it gave up in the latest revision or on trial, as no stranger
+  // can have had them since, unless writes were lost.
   const bool undoes_latest = edit.is_rollback && edit.replaces && history_.find(revision_);
   std::vector<CustomerEdit> takers;
   for (const Change& change : plan.changes) {

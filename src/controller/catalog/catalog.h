@@ -23,6 +23,10 @@ struct Edit {
   bool prunes = false;  // deletes every customer that the document lacks
   bool deletes_site = false;
   bool is_rollback = false;
+  bool is_partial = false;         // a rollback of some customers, or of one revision
+  std::set<Revision> ends_trials;  // that a rollback undoes
+  bool only_ends_trials = false;
+  std::optional<Switched> switched;  // all that a disable or an enable changes, which no trial keeps out
   bool may_change_site = true;
   bool renames_tenant = false;  // every tenant that it changes stays the same party
   bool keeps_tokens = false;    // even of a customer that is left with none of its circuits
@@ -136,6 +140,11 @@ class Catalog {
   [[nodiscard]] static bool adds_vni(const config::Customer& before, const config::Customer& after);
   [[nodiscard]] std::optional<Rejection> check_internet_is_free(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_new_internet_targets(const Plan& plan) const;
+  // catalog_trials.cc
+  [[nodiscard]] std::optional<Rejection> check_trials(const Edit& edit, const Plan& plan);
+  [[nodiscard]] std::optional<config::Problem> check_way_back(const std::vector<Revision>& trials,
+                                                              const Plan& plan);
+  void update_trials(const Edit& edit);
   // catalog_shared.cc
   [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_services(const Edit& edit, const Plan& plan) const;
@@ -152,7 +161,6 @@ class Catalog {
   std::optional<config::Problem> claim_in_place_of_the_present(Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;
-  [[nodiscard]] std::optional<Rejection> check_trial(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_turn(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_free(const Edit& edit, const Plan& plan) const;
   void store(const Edit& edit, Plan& plan);

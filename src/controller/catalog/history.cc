@@ -63,21 +63,46 @@ struct Retrospect {
 
 }  // namespace
 
+Extent Extent::of(const RevisionRecord& record) {
+  Extent extent{.has_site = changes_site(record)};
+  for_each_name(record, [&](const std::string& name) { extent.customers.insert(name); });
+  return extent;
+}
+
+bool Extent::meets(const RevisionRecord& record) const {
+  bool is_met = has_site && changes_site(record);
+  for_each_name(record, [&](const std::string& name) { is_met = is_met || customers.contains(name); });
+  return is_met;
+}
+
+bool Extent::covers(const Extent& other) const {
+  return (has_site || !other.has_site) && std::ranges::includes(customers, other.customers);
+}
+
 History::History(Cell& cell, const Stored& stored)
     : cell_(cell),
       revisions_(stored.revisions),
       deleted_(stored.deleted),
       deletions_since_(stored.deletions_since),
-      trial_ends_at_(cell.now() + stored.trial_left_ms * 1ms) {
+      are_trials_stored_(!stored.trials.open.empty()) {
   for (const auto& [revision, undo] : stored.undos) undos_[revision] = std::make_shared<std::string>(undo);
   for (const auto& [revision, names] : deleted_) deleted_names_ += names.size();
+  for (auto& [revision, record] : revisions_) {
+    if (record.trial != Trial::open) continue;
+    record.revision = revision;
+    if (const auto found = stored.trials.open.find(revision); found != stored.trials.open.end()) {
+      trials_[revision] = {cell.now() + found->second.left_ms * 1ms, found->second.switched};
+    } else if (revision == revisions_.rbegin()->first) {
+      trials_[revision] = {cell.now() + stored.trial_left_ms * 1ms};
+    }
+  }
 }
 
 void History::add(const RevisionRecord& record, const Changes& changes, Duration confirm_within) {
-  if (open_trial()) end_trial(Trial::rolled_back);
   cell_.ledger.put(keys::revision(record.revision), revisions_[record.revision] = record);
   store_undo(record.revision, encode_undo(changes));
-  begin_countdown(confirm_within);
+  if (record.trial == Trial::open) trials_[record.revision] = {cell_.now() + confirm_within};
+  store_trials();
   trim();
   const Signature& signature = record.signature;
   cell_.log({.kind = "config",
@@ -102,35 +127,47 @@ void History::copy_to(Stored& stored) const {
   for (const auto& [revision, undo] : undos_) stored.undos[revision] = *undo;
   stored.deleted = deleted_;
   stored.deletions_since = deletions_since_;
-  if (open_trial()) stored.trial_left_ms = static_cast<uint32_t>(std::max<Duration>(trial_left(), 0s) / 1ms);
+  if (has_overtaken_trial()) {
+    stored.trials = trials_record();
+  } else if (!trials_.empty()) {
+    stored.trial_left_ms = trials_record().open.begin()->second.left_ms;
+  }
 }
 
 void History::restore(Stored earlier, Revision based_on) {
   if (earlier.revisions.empty() || earlier.revisions.rbegin()->first > based_on) return;
 
   const RevisionRecord latest = earlier.revisions.rbegin()->second;
+  const Revision restored = revisions_.rbegin()->first;
+  const bool is_final = trials_.empty();
   bool can_undo_later = true;
   for (auto each = earlier.revisions.rbegin(); each != earlier.revisions.rend(); ++each) {
     auto& [revision, record] = *each;
     record.revision = revision;
-    if (record.trial == Trial::open) record.trial = Trial::confirmed;  // unless it is resumed
+    const auto trial = earlier.trials.open.find(revision);
+    const bool goes_on = is_final && record.trial == Trial::open && trial != earlier.trials.open.end() &&
+                         earlier.undos.contains(revision);
+    if (goes_on) trials_[revision] = {cell_.now() + trial->second.left_ms * 1ms, trial->second.switched};
+    if (record.trial == Trial::open && !goes_on) record.trial = Trial::confirmed;  // unless it is resumed
     cell_.ledger.put(keys::revision(revision), revisions_[revision] = std::move(record));
     can_undo_later = can_undo_later && earlier.undos.contains(revision);
-    if (can_undo_later) store_undo(revision, std::move(earlier.undos.at(revision)));
+    if (can_undo_later || goes_on) store_undo(revision, std::move(earlier.undos.at(revision)));
   }
   if (earlier.deletions_since)
     cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(*earlier.deletions_since));
   for (auto& [revision, names] : earlier.deleted)
     remember_deletions({.revision = revision, .deleted = std::move(names)});
-  if (!open_trial()) {
-    join_restore_to_backup();
-    if (latest.trial == Trial::open && earlier.trial_left_ms > 0 && undos_.contains(latest.revision))
+  if (is_final) {
+    join_restore_to_backup(restored);
+    if (trials_.empty() && latest.trial == Trial::open && earlier.trial_left_ms > 0 &&
+        undos_.contains(latest.revision))
       resume_trial(latest, earlier.trial_left_ms * 1ms);
   }
+  store_trials();
   trim();
 }
 
-// Only the latest revision can be on trial, so the restore takes over what that one has changed.
+// The restore takes over what the trial has changed, so that this stays the latest revision.
 void History::resume_trial(const RevisionRecord& trial, Duration left) {
   RevisionRecord& restored = revisions_.rbegin()->second;
   RevisionRecord resumed = trial;
@@ -141,24 +178,17 @@ void History::resume_trial(const RevisionRecord& trial, Duration left) {
   erase_undo(trial.revision);
   revisions_.erase(trial.revision);
   cell_.ledger.erase(keys::revision(trial.revision));
-  begin_countdown(left);
-}
-
-void History::begin_countdown(Duration left) {
-  obstacle_.clear();
-  trial_ends_at_ = cell_.now() + left;
-  count_at_ = Time::min();
-  tick();
+  trials_[restored.revision] = {cell_.now() + left};
 }
 
 // The restore now follows the revision whose config it brought, and so has changed nothing. With its own
 // undo, a rollback past it would delete every customer. But an edited backup brings no undos: its restore may
 // have changed anything, and cannot be undone either.
-void History::join_restore_to_backup() {
-  RevisionRecord& restored = revisions_.rbegin()->second;
+void History::join_restore_to_backup(Revision restore) {
+  RevisionRecord& restored = revisions_.at(restore);
   std::vector<std::string> names = std::exchange(restored.created, {});
-  erase_undo(restored.revision);
-  if (undos_.contains(std::next(revisions_.rbegin())->first)) {
+  if (undos_.contains(restore)) erase_undo(restore);
+  if (undos_.contains(std::prev(revisions_.find(restore))->first)) {
     restored.site = "unchanged";
     restored.unchanged = names.size();
     store_undo(restored.revision, encode_undo({}));
@@ -181,19 +211,32 @@ bool History::can_undo(Revision revision) const {
   return undos_.contains(revision) && !precedes_unconfirmed_restore(revision);
 }
 
+// Only trials are kept from before this one.
+Revision History::unbroken_since() const {
+  return revisions_.size() <= kMaxRevisions ? Revision{} : std::prev(revisions_.end(), kMaxRevisions)->first;
+}
+
 void History::trim() {
-  while (revisions_.size() > kMaxRevisions) {
+  const Revision first_kept = unbroken_since();
+  size_t bytes = 0;
+  bool is_full = false;
+  for (auto each = revisions_.rbegin(); each != revisions_.rend(); ++each) {
+    const auto undo = undos_.find(each->first);
+    const bool is_kept = undo != undos_.end();
+    if (is_kept) bytes += undo->second->size();
+    is_full |= !is_kept || each->first < first_kept || (each != revisions_.rbegin() && bytes > kMaxUndoBytes);
+    if (is_full && is_kept && !trials_.contains(each->first)) erase_undo(each->first);
+  }
+  for (auto next = revisions_.begin(); next != revisions_.end() && next->first < first_kept;) {
+    if (trials_.contains(next->first)) {
+      ++next;
+      continue;
+    }
     if (!deletions_since_)
       cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(deletions_since()));
-    auto oldest = revisions_.extract(revisions_.begin());
+    auto oldest = revisions_.extract(next++);
     cell_.ledger.erase(keys::revision(oldest.key()));
     remember_deletions(std::move(oldest.mapped()));
-  }
-  size_t bytes = 0;
-  for (const auto& [revision, undo] : undos_) bytes += undo->size();
-  while (undos_.size() > kMaxRevisions || (undos_.size() > 1 && bytes > kMaxUndoBytes)) {
-    bytes -= undos_.begin()->second->size();
-    erase_undo(undos_.begin()->first);
   }
 }
 
@@ -205,7 +248,8 @@ void History::remember_deletions(RevisionRecord record) {
     const auto oldest = deleted_.extract(deleted_.begin());
     deleted_names_ -= oldest.mapped().size();
     cell_.ledger.erase(keys::deleted(oldest.key()));
-    cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(oldest.key()));
+    cell_.ledger.put(keys::kDeletionsSince,
+                     deletions_since_.emplace(std::max(deletions_since(), oldest.key())));
   }
 }
 
@@ -260,7 +304,7 @@ Revision History::deletions_since() const {
   return deletions_since_.value_or(Revision{revisions_.empty() ? 0 : raw(revisions_.begin()->first) - 1});
 }
 
-Result<UndoRecord> History::undo_to(Revision revision) const {
+Result<UndoRecord> History::undo_to(Revision revision, const std::optional<Extent>& extent) const {
   const Revision latest = revisions_.empty() ? Revision{} : revisions_.rbegin()->first;
   if (revision > latest) return fail("there is no revision {}; the latest is {}", raw(revision), raw(latest));
   if (precedes_unconfirmed_restore(revision))
@@ -275,22 +319,36 @@ Result<UndoRecord> History::undo_to(Revision revision) const {
     return fail("revision {} was never made, or is among the writes that etcd has lost; see `perch history`",
                 raw(revision));
   }
+  // One of those that have gone since may have been the first to touch something.
+  if (first != revisions_.end() && first->first < unbroken_since() &&
+      !(extent && raw(first->first) == raw(revision) + 1 && Extent::of(first->second).covers(*extent)))
+    return not_kept;
+  if (raw(revision) + 1 < raw(unbroken_since()) && first->first == unbroken_since()) return not_kept;
+  const auto is_wanted = [&](const std::string& name) { return !extent || extent->customers.contains(name); };
+  const bool wants_site = !extent || extent->has_site;
   for (auto next = first; next != revisions_.end(); ++next) {
     const RevisionRecord& record = next->second;
-    if (!undos_.contains(record.revision)) return not_kept;
+    if (!extent && !undos_.contains(record.revision)) return not_kept;
     // Only the first revision to touch a thing knows what it was, so most undos need not be decoded.
     if (record.deleted.empty()) {  // or one that it created may have replaced another of that name
-      for (const std::string& name : record.created) all.customers.try_emplace(name);
+      for (const std::string& name : record.created) {
+        if (is_wanted(name)) all.customers.try_emplace(name);
+      }
     }
-    bool has_news = changes_site(record) && !all.has_site;
-    for_each_name(record,
-                  [&](const std::string& name) { has_news = has_news || !all.customers.contains(name); });
+    bool has_news = wants_site && changes_site(record) && !all.has_site;
+    for_each_name(record, [&](const std::string& name) {
+      has_news = has_news || (is_wanted(name) && !all.customers.contains(name));
+    });
     if (!has_news) continue;
     const LongStep step(cell_.ledger);
-    auto undo = decode<UndoRecord>(*undos_.at(record.revision));
+    auto undo =
+        undos_.contains(record.revision) ? decode<UndoRecord>(*undos_.at(record.revision)) : std::nullopt;
     if (!undo) return not_kept;
-    if (!all.has_site) all.site = std::move(undo->site);
-    all.has_site |= undo->has_site;
+    if (wants_site && !all.has_site) {
+      all.site = std::move(undo->site);
+      all.has_site = undo->has_site;
+    }
+    std::erase_if(undo->customers, [&](const auto& entry) { return !is_wanted(entry.first); });
     all.customers.merge(undo->customers);  // keeps the earlier
   }
   return all;
@@ -307,7 +365,7 @@ std::function<std::optional<Changes>()> History::changes_in(const RevisionRecord
   for (auto later = revisions_.upper_bound(record.revision); later != revisions_.end(); ++later) {
     bool has_news = changes_site(later->second) && std::exchange(is_site_untouched, false);
     for_each_name(later->second, [&](const std::string& name) { has_news |= untouched.erase(name) > 0; });
-    if (has_news) retrospect.later.push_back(undos_.at(later->first));
+    if (has_news && undos_.contains(later->first)) retrospect.later.push_back(undos_.at(later->first));
   }
   for (const std::string& name : untouched) {
     if (const Customer* present = cell_.find(name)) retrospect.after[name] = present->stored;
@@ -335,31 +393,64 @@ std::function<History::Versions()> History::replaced_after(Revision revision,
   };
 }
 
-const RevisionRecord* History::open_trial() const {
-  const RevisionRecord* latest = revisions_.empty() ? nullptr : &revisions_.rbegin()->second;
-  return latest && latest->trial == Trial::open ? latest : nullptr;
+Duration History::left(const OpenTrial& trial) const {
+  return std::max<Duration>(trial.ends_at - cell_.now(), 0s);
 }
 
-void History::end_trial(Trial verdict) {
-  RevisionRecord& record = revisions_.rbegin()->second;
-  record.trial = verdict;
-  cell_.ledger.put(keys::revision(record.revision), record);
-  if (verdict == Trial::confirmed && revisions_.size() > 1 &&
-      precedes_unconfirmed_restore(std::next(revisions_.rbegin())->first))
-    join_restore_to_backup();
+void History::end_trial(Revision revision, Trial verdict) {
+  trials_.erase(revision);
+  const auto ended = revisions_.find(revision);
+  ended->second.trial = verdict;
+  cell_.ledger.put(keys::revision(revision), ended->second);
+  if (verdict == Trial::confirmed && ended != revisions_.begin() && ended->second.site == "created" &&
+      precedes_unconfirmed_restore(std::prev(ended)->first))
+    join_restore_to_backup(revision);
+  store_trials();
+  trim();
 }
 
-void History::note_obstacle(std::string obstacle, Duration rest) {
-  obstacle_ = std::move(obstacle);
-  count_at_ = std::max(count_at_, cell_.now() + rest);
+void History::note_switch(Revision trial, const Switched& switched) {
+  std::vector<Switched>& known = trials_.at(trial).switched;
+  if (std::ranges::count(known, switched) == 0) known.push_back(switched);
+  store_trials();
 }
 
-bool History::tick() {
-  if (!open_trial() || cell_.now() < count_at_) return false;
-  const Duration left = std::max<Duration>(trial_left(), 0s);
-  count_at_ = cell_.now() + (left == 0s ? kCountInterval : std::min(left, kCountInterval));
-  cell_.ledger.put(keys::kTrial, static_cast<uint32_t>(left / 1ms));
-  return left == 0s;
+bool History::has_overtaken_trial() const {
+  return std::ranges::any_of(trials_, [&](const auto& entry) {
+    return entry.first != revisions_.rbegin()->first || !entry.second.switched.empty();
+  });
+}
+
+TrialsRecord History::trials_record() const {
+  TrialsRecord record;
+  for (const auto& [revision, trial] : trials_)
+    record.open[revision] = {static_cast<uint32_t>(left(trial) / 1ms), trial.switched};
+  return record;
+}
+
+void History::store_trials() {
+  count_at_ = cell_.now() + kCountInterval;
+  const bool were_stored = std::exchange(are_trials_stored_, has_overtaken_trial());
+  if (are_trials_stored_) return cell_.ledger.put(keys::kTrials, trials_record());
+  if (were_stored) cell_.ledger.erase(keys::kTrials);
+  if (!trials_.empty()) cell_.ledger.put(keys::kTrial, trials_record().open.begin()->second.left_ms);
+}
+
+void History::note_obstacle(Revision trial, std::string obstacle, Duration rest) {
+  OpenTrial& open = trials_.at(trial);
+  open.obstacle = std::move(obstacle);
+  open.try_at = std::max(open.try_at, cell_.now() + rest);
+}
+
+std::vector<Revision> History::tick() {
+  if (cell_.now() >= count_at_) store_trials();
+  std::vector<Revision> lapsed;
+  for (auto& [revision, trial] : trials_) {
+    if (cell_.now() < std::max(trial.ends_at, trial.try_at)) continue;
+    trial.try_at = cell_.now() + kCountInterval;
+    lapsed.push_back(revision);
+  }
+  return lapsed;
 }
 
 }  // namespace perch::controller

@@ -19,6 +19,24 @@ struct Changes {
   std::vector<Pair<CustomerRecord>> customers;
 };
 
+// Some customers by name, and perhaps the site's own config.
+struct Extent {
+  std::set<std::string> customers;
+  bool has_site = false;
+
+  static Extent of(const RevisionRecord& record);  // all that it has changed
+  [[nodiscard]] bool meets(const RevisionRecord& record) const;
+  [[nodiscard]] bool covers(const Extent& other) const;
+};
+
+// A revision that awaits confirmation. No two have changed the same thing.
+struct OpenTrial {
+  Time ends_at;
+  std::vector<Switched> switched;
+  std::string obstacle;       // to its rollback
+  Time try_at = Time::min();  // no sooner
+};
+
 class History {
  public:
   static constexpr size_t kMaxRevisions = 100;
@@ -27,7 +45,7 @@ class History {
 
   History(Cell& cell, const Stored& stored);
 
-  // Ends the trial of the revision before, which only a rollback can have followed.
+  // A revision on trial is kept until that ends, however many follow it.
   void add(const RevisionRecord& record, const Changes& changes, Duration confirm_within);
 
   // For a backup.
@@ -54,8 +72,8 @@ class History {
   [[nodiscard]] std::map<std::string, Revision> deleted_after(Revision revision) const;
   [[nodiscard]] Revision deletions_since() const;
 
-  // All that has changed since `revision`, as it was then.
-  [[nodiscard]] Result<UndoRecord> undo_to(Revision revision) const;
+  // All that has changed since `revision`, or all within `extent`, as it was then.
+  [[nodiscard]] Result<UndoRecord> undo_to(Revision revision, const std::optional<Extent>& extent) const;
 
   // Finds out what a revision did, if that is still kept. The function is slow, and safe on any thread.
   [[nodiscard]] std::function<std::optional<Changes>()> changes_in(const RevisionRecord& record) const;
@@ -66,25 +84,30 @@ class History {
   [[nodiscard]] std::function<Versions()> replaced_after(Revision revision,
                                                          const std::string& customer) const;
 
-  [[nodiscard]] const RevisionRecord* open_trial() const;
-  [[nodiscard]] Duration trial_left() const { return trial_ends_at_ - cell_.now(); }
-  void end_trial(Trial verdict);
+  [[nodiscard]] const std::map<Revision, OpenTrial>& trials() const { return trials_; }
+  [[nodiscard]] Duration left(const OpenTrial& trial) const;
+  void end_trial(Revision revision, Trial verdict);
+  void note_switch(Revision trial, const Switched& switched);
 
-  // Counts the trial down in etcd, so that the next leader goes on from there without comparing clocks.
-  // True about once a second when the time has run out.
-  bool tick();
+  // Whether a later change has overtaken any of them, which release 0.2.1 could not bear.
+  [[nodiscard]] bool has_overtaken_trial() const;
 
-  // The rollback of the open trial has failed, and is to be tried again no sooner than after `rest`.
-  void note_obstacle(std::string obstacle, Duration rest);
-  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+  // Counts the trials down in etcd, so that the next leader goes on from there without comparing clocks.
+  // Returns each about once a second when its time has run out.
+  std::vector<Revision> tick();
+
+  // The trial's rollback has failed, and is to be tried again no sooner than after `rest`.
+  void note_obstacle(Revision trial, std::string obstacle, Duration rest);
 
  private:
   void store_undo(Revision revision, std::string undo);
   void erase_undo(Revision revision);
-  void join_restore_to_backup();
+  void store_trials();
+  [[nodiscard]] TrialsRecord trials_record() const;
+  void join_restore_to_backup(Revision restore);
   void resume_trial(const RevisionRecord& trial, Duration left);
-  void begin_countdown(Duration left);
   [[nodiscard]] bool precedes_unconfirmed_restore(Revision revision) const;
+  [[nodiscard]] Revision unbroken_since() const;
   void trim();
   void remember_deletions(RevisionRecord record);
 
@@ -94,8 +117,8 @@ class History {
   std::map<Revision, std::vector<std::string>> deleted_;  // by revisions that have been trimmed
   size_t deleted_names_ = 0;
   std::optional<Revision> deletions_since_;
-  std::string obstacle_;
-  Time trial_ends_at_;
+  std::map<Revision, OpenTrial> trials_;
+  bool are_trials_stored_ = false;  // under keys::kTrials
   Time count_at_ = Time::min();
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPeakKeptFor = 24h;
 constexpr double kNewPeak = 1.02;  // times the last; noting one takes a pass over all customers
 
+constexpr int64_t kMostBusyPercent = 85;  // the rest is for the copies that protect customers again
+
 int64_t load_after_worst_loss(const Node& node) {
   int64_t most = 0;
   for (const auto& [rack, load] : node.usage.inherited) most = std::max(most, load);
@@ -198,6 +200,32 @@ std::optional<Shortage> Headroom::lack_of_packets(Role role, const Loss& loss) c
   return shortage;
 }
 
+// Sessions, BFD and changes of routes cost about the same wherever they are served. A host's own figure has
+// its sending and receiving too, but is missing for a while after its restart, when its sandboxes' are not.
+int64_t Headroom::cpu_us_per_s(Role role) const {
+  int64_t by_nodes = 0;
+  int64_t by_sandboxes = 0;
+  for (const auto& [name, node] : fleet_.nodes()) {
+    if (node.record.role != role || node.is_solo()) continue;
+    by_nodes += node.up ? node.cpu.us_per_s().value_or(0) : 0;
+    by_sandboxes += node.usage.cpu_us_per_s;
+  }
+  return std::max(by_nodes, by_sandboxes);
+}
+
+std::optional<Shortage> Headroom::lack_of_cpu(Role role, const Loss& loss, int64_t us_per_s) {
+  Shortage shortage{"cpu", loss.name, {}, us_per_s / 10'000, kMostBusyPercent * std::ssize(loss.survivors)};
+  if (lack_of(shortage) <= 0) return std::nullopt;
+  for (const Node* node : loss.survivors) shortage.nodes.insert(node->name());
+  shortage.message = fmt::format(
+      "if {} were lost, the other {}s would need {:.2f} cores for the present sessions, routes and packets, "
+      "and "
+      "can give {:.2f}",
+      loss.name, name_of(role), static_cast<double>(shortage.needed) / 100,
+      static_cast<double>(shortage.capacity) / 100);
+  return shortage;
+}
+
 // Shadows and standbys have their memory already. This is for those that would replace them.
 std::optional<Shortage> Headroom::lack_of_memory(Role role, const Loss& loss) const {
   const bool is_io = role == Role::io;
@@ -226,6 +254,7 @@ std::vector<Shortage> Headroom::shortages() const {
       Shortage& known = worst[shortage->resource];
       if (lack_of(*shortage) > lack_of(known)) known = *std::move(shortage);
     };
+    const int64_t cpu = cpu_us_per_s(role);
     for (const Loss& loss : losses(role)) {
       if (loss.survivors.empty()) {
         note(Shortage{"nodes",
@@ -237,6 +266,7 @@ std::vector<Shortage> Headroom::shortages() const {
         continue;
       }
       if (is_any_rated_) note(lack_of_packets(role, loss));
+      note(lack_of_cpu(role, loss, cpu));
       note(lack_of_memory(role, loss));
     }
     for (auto& [resource, shortage] : worst) found.push_back(std::move(shortage));

@@ -52,7 +52,7 @@ class PeakWatch {
 };
 
 struct Shortage {
-  std::string_view resource;  // "packets", "memory", "tables" or "nodes"
+  std::string_view resource;  // "packets", "cpu" (in percent of a core), "memory", "tables" or "nodes"
   std::string lost;           // a rack or a node
   std::set<std::string> nodes;
   int64_t needed = 0;
@@ -88,6 +88,8 @@ class Headroom {
 
   [[nodiscard]] std::vector<Loss> losses(Role role) const;
   [[nodiscard]] std::optional<Shortage> lack_of_packets(Role role, const Loss& loss) const;
+  [[nodiscard]] int64_t cpu_us_per_s(Role role) const;
+  [[nodiscard]] static std::optional<Shortage> lack_of_cpu(Role role, const Loss& loss, int64_t us_per_s);
   [[nodiscard]] std::optional<Shortage> lack_of_memory(Role role, const Loss& loss) const;
 
   const Fleet& fleet_;

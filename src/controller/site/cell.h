@@ -57,7 +57,7 @@ struct Cell {
   Ledger& ledger;
   const security::Introducer* credentials = nullptr;  // the leader's, if the site has certificates
   std::string build;                                  // the leader's
-  std::function<Result<>(Format)> check_controllers_read = [](Format /*format*/) { return Ok{}; };
+  std::function<Result<>(Format, bool must_all_answer)> check_controllers_read = [](auto...) { return Ok{}; };
   Fleet fleet;
   Switches switches;
   Bypasses bypasses;

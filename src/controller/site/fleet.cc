@@ -330,6 +330,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
     if (node.process().endpoint == process.endpoint && !node.record.is_outdated)
       node.succeeded = node.process();
     node.paths = {};
+    node.cpu = {};
     node.trials.clear();
     node.record.copies_diverged = 0;
     note_arrival(node, now);
@@ -430,6 +431,11 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
       static_cast<int64_t>(std::min<uint64_t>(report.measured_capacity_pps(), UINT32_MAX));
   node.is_measured_under_load = report.is_measured_under_load();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
+  if (const auto spent_us = node.counters.extract("cpu_us")) {
+    constexpr uint64_t kMostUs = uint64_t{1} << 52;  // so that no difference can overflow
+    node.cpu.note(std::clamp<int64_t>(report.sent_at_ns(), 0, INT64_MAX) * 1ns,
+                  static_cast<int64_t>(std::min(spent_us.mapped(), kMostUs)) * 1us);
+  }
 }
 
 // A node that keeps coming and going must not hold up the site, so its arrivals count only now and then.

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/time.h"
+#include "controller/site/cpu_use.h"
 #include "controller/site/paths.h"
 #include "controller/store/records.h"
 #include "proto/control.pb.h"
@@ -119,6 +120,7 @@ struct Node {
   int64_t capacity_pps = 0;  // by its latest hello to this leader; zero if it is not known
 
   // By its latest report; see io/capacity_meter.h.
+  CpuUse cpu;
   int64_t measured_capacity_pps = 0;
   bool is_measured_under_load = false;
 

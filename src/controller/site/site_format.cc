@@ -49,7 +49,7 @@ Result<> check_spoken_by_all(const Cell& cell, Format format) {
       return fail("{} does not speak format {} (its build is {})", name, raw(format),
                   node.build.empty() ? "unnamed" : node.build);
   }
-  return cell.check_controllers_read(format);
+  return cell.check_controllers_read(format, /*must_all_answer=*/true);
 }
 
 std::string format_mismatch(const Node& node, const Fleet& fleet) {

@@ -12,6 +12,7 @@ enum class Access : uint8_t {
   operations,    // "operator": reads everything, drains, moves and fences
   admin,         // changes config and tokens too
   provisioning,  // "provisioner": reads everything, and creates, changes and deletes customers
+  reading,       // "reader": reads what an operator may, and changes nothing
 };
 
 // Whose token came with a request.

@@ -54,6 +54,7 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key == keys::kTotals) return decode_into(entry.value, stored.totals);
   if (key == keys::kOutages) return decode_into(entry.value, stored.outages);
   if (key == keys::kTrial) return decode_into(entry.value, stored.trial_left_ms);
+  if (key == keys::kTrials) return decode_into(entry.value, stored.trials);
   if (key == keys::kPatchTargets) return decode_into(entry.value, stored.patch_targets);
   if (key == keys::kDeletionsSince) return decode_into(entry.value, stored.deletions_since.emplace());
   if (key == keys::kAnsweredSwitches) return decode_into(entry.value, stored.answered_switches);

@@ -234,6 +234,30 @@ struct RevisionRecord {
   }
 };
 
+// A peer, or else a circuit, that an operator has disabled or enabled.
+struct Switched {
+  std::string customer;  // or a border
+  std::string circuit;   // of a peer, the one that its config names
+  std::optional<IpAddress> peer;
+
+  bool operator==(const Switched&) const = default;
+};
+
+struct TrialRecord {
+  uint32_t left_ms = 0;
+  std::vector<Switched> switched;  // since it began; its rollback leaves those as they are
+
+  bool operator==(const TrialRecord&) const = default;
+};
+
+// Release 0.2.1 knows only of a trial of the latest revision, under keys::kTrial. This is stored while there
+// is more to know, and keeps that release from leading.
+struct TrialsRecord {
+  std::map<Revision, TrialRecord> open;
+
+  [[nodiscard]] Format since(const void* /*field*/) const { return kPairsFormat; }
+};
+
 // What a revision replaced. Null is for what did not exist.
 struct UndoRecord {
   bool has_site = false;
@@ -252,11 +276,33 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
+// In seconds since 1970.
+struct Lifetime {
+  int64_t from = 0;
+  int64_t until = 0;
+
+  bool operator==(const Lifetime&) const = default;
+};
+
 // Kept under the token's hash.
 struct TokenRecord {
   Principal holder;
   uint64_t era = 0;  // in which an admin last vouched for it
   bool revoked = false;
+  std::optional<Lifetime> lifetime{};
+
+  // Release 0.2.1 knows of no readers and no expiry. It is shown such a token as that of no customer, which
+  // it can list and revoke, and which may do nothing. If it writes the record anew, that is all that is left.
+  template <class Archive>
+  void fields(Archive& archive) {
+    const bool is_limited = lifetime || holder.access == Access::reading;
+    Principal shown = is_limited ? Principal{holder.name} : holder;
+    std::optional<Principal> limited = is_limited ? std::optional(holder) : std::nullopt;
+    archive(shown, era, revoked);
+    archive.since(kTenantFormat, limited);
+    archive.since(kTenantFormat, lifetime);
+    if constexpr (Archive::kLoading) holder = limited.value_or(shown);
+  }
 };
 
 struct AuditRecord {
@@ -311,6 +357,7 @@ inline constexpr char kFenced[] = "perch/state/fenced";
 inline constexpr char kTotals[] = "perch/state/totals";
 inline constexpr char kOutages[] = "perch/state/outages";
 inline constexpr char kTrial[] = "perch/state/trial";
+inline constexpr char kTrials[] = "perch/state/trials";
 inline constexpr char kDeletionsSince[] = "perch/state/deletions-since";
 inline constexpr char kPatch[] = "perch/state/patch";
 inline constexpr char kPatchTargets[] = "perch/state/patch-targets";
@@ -381,6 +428,7 @@ struct Stored {
   std::map<Revision, std::vector<std::string>> deleted;  // by revisions that have left the history
   std::optional<Revision> deletions_since;               // every later deletion is known
   uint32_t trial_left_ms = 0;
+  TrialsRecord trials;
   std::vector<ReceiptRecord> receipts;
   Ticket forgotten_ticket;
   std::optional<PatchRecord> patch;

@@ -37,7 +37,10 @@ Result<> export_disk(const std::filesystem::path& data_dir, const std::filesyste
       replayed->raft_index, file.string());
   if (!replayed->damage.empty())
     fmt::print(stderr, "perchd: later changes may be missing, as {}\n", replayed->damage);
-  if (!stored->revisions.empty() && stored->revisions.rbegin()->second.trial == controller::Trial::open)
+  if (!stored->trials.open.empty()) {
+    fmt::print(stderr, "perchd: some revisions were not confirmed, and their trials go on after a restore\n");
+  } else if (!stored->revisions.empty() &&
+             stored->revisions.rbegin()->second.trial == controller::Trial::open)
     fmt::print(stderr,
                "perchd: the latest revision was not confirmed, and its trial goes on after a restore\n");
   return Ok{};

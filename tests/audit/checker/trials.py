@@ -33,12 +33,13 @@ def wrong_with(trial, read, excuses):
 
 
 def check_trials(record, excuses):
-    revisions = {write.get("revision") for write in record.diary["write"]}
+    """Other customers' changes pass a trial. That its undoing leaves them alone is for the checks of their reads."""
     for trial in record.diary["trial"]:
         name = f"revision {trial['revision']} ({trial['ending']}, {trial['status']})"
         for read in trial["reads"]:
             if wrong := wrong_with(trial, read, excuses):
                 yield Violation("config", "confirming", read["at"], f"{name}: {wrong}")
                 break
-        if not may_be_kept(trial) and trial["revision"] + 1 in revisions:
-            yield Violation("config", "confirming", trial["applied"], f"{name}: another change came before its undoing")
+        intrusion = trial.get("intrusion", {})
+        if intrusion.get("status") == 200 and intrusion["at"] < trial["start"] + CLOCK_RATE * plan.CONFIRM_WITHIN_S:
+            yield Violation("config", "confirming", trial["applied"], f"{name}: another change of its customer was let in")

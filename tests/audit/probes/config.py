@@ -63,10 +63,10 @@ def test_p33_p34_p38_p117_going_back(probe):
 
     probe.store(paper("one", "10.7.0.0/24", vpn=targets("64500:77")), options="--confirm-within 6s")
     began = time.monotonic()
-    assert probe.store(paper("two"))[0] == 1
+    assert probe.store(paper("one", "10.6.0.0/24"))[0] == 1 and probe.store(paper("two"))[0] == 0
     probe.restart_the_leader()
     eventually(lambda: site.customer("one")["config"] == had, 20)
-    assert time.monotonic() - began > 5
+    assert time.monotonic() - began > 5 and probe.ask("GET", "customers/two")[0] == 200
     assert site.attempt("restore with-one.backup")[0] == 1 and site.attempt("restore with-one.backup --replace --wait")[0] == 0
     assert probe.ask("DELETE", "tokens/admin")[0] == 409
     probe.assert_unharmed()

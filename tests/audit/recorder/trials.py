@@ -29,6 +29,9 @@ class Trials:
             return
         trial = {"before": before, "value": value, "revision": answer["revision"], "start": applied["start"],
                  "applied": time.time(), "ending": next(self._endings), "reads": []}
+        # A dry run is judged as the change would be, and leaves the trial's two values the only ones.
+        facts, _ = self._client.ask("POST", "apply?dry_run=true", self._document(next(self._part.values)))
+        trial["intrusion"] = {"status": facts["status"], "at": time.time()}
         status = self._end(trial["ending"], trial["revision"])
         trial |= {"status": status, "ended": time.time()}
         if trial["ending"] == "confirm" and status == 200:
@@ -41,7 +44,7 @@ class Trials:
     def _end(self, ending, revision):
         if ending == "lapse":
             return None
-        body = {"revision": revision} if ending == "confirm" else {"to": revision - 1, "based_on": revision}
+        body = {"revision": revision} if ending == "confirm" else {"only": revision}
         return self._client.ask("POST", ending, body)[0]["status"]
 
     def _read(self, reads):

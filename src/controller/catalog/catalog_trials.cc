@@ -1,0 +1,101 @@
+// The part of Catalog that lets other changes pass a revision on trial, but keeps its way back open.
+//
+// Whatever rule could refuse a rollback is tried: an edit must be valid both in the config as it stands, and
+// in the config as it would be if every trial lapsed. Each rule is about two customers, or a customer and the
+// site, so any of the trials can then lapse in any order. See journal/one-customers-rollback.md.
+
+#include "controller/catalog/catalog.h"
+#include "controller/catalog/rollback.h"
+
+namespace perch::controller {
+namespace {
+
+// Whether it speaks of anything that `revision` changed. A restore speaks of everything, and a prune of every
+// customer.
+bool overlaps(const Edit& edit, const RevisionRecord& revision) {
+  if (edit.document->backup && !edit.is_rollback) return true;
+  Extent named{{edit.deletions.begin(), edit.deletions.end()}, edit.document->site || edit.deletes_site};
+  for (const config::Customer& customer : edit.document->customers) named.customers.insert(customer.name);
+  return named.meets(revision) || (edit.prunes && !Extent::of(revision).customers.empty());
+}
+
+}  // namespace
+
+// Only a final rollback may end a trial: one that lapsed would bring the unconfirmed config back for good. An
+// edit that changes nothing is refused too if the trial's rollback would undo what it asks for.
+std::optional<Rejection> Catalog::check_trials(const Edit& edit, const Plan& plan) {
+  if (edit.only_compares) return std::nullopt;
+  const auto refuse = [&](Revision trial, const std::string& consequence) {
+    return Rejection{
+        {"", fmt::format("revision {0} by {1} awaits `perch confirm {0}` or `perch rollback --only {0}`; {2}",
+                         raw(trial), history_.find(trial)->signature.author, consequence)},
+        Rejection::Kind::conflict};
+  };
+  std::vector<Revision> staying;
+  bool overtakes = !plan.empty();
+  for (const auto& [trial, open] : history_.trials()) {
+    const bool ends = edit.ends_trials.contains(trial);
+    const bool is_touched = !ends && overlaps(edit, *history_.find(trial));
+    if (ends && edit.confirm_within) return refuse(trial, "its rollback cannot await confirmation too");
+    if (plan.empty() && !edit.switched && (is_touched || (edit.is_rollback && !edit.is_partial)))
+      return refuse(trial, "what this asks for is stored, but only on that trial");
+    if (is_touched && !edit.switched)
+      return refuse(trial, "what it has changed cannot change again until then");
+    overtakes |= is_touched;
+    if (!ends) staying.push_back(trial);
+  }
+  if (staying.empty() || !overtakes) return std::nullopt;
+  // Those that answer are a majority, so every later majority has one that can lead.
+  if (const Result<> read = cell_.check_controllers_read(kPairsFormat, /*must_all_answer=*/false);
+      !read && !history_.has_overtaken_trial())
+    return refuse(staying.back(), "nothing else can change until then, as " + read.error().message);
+  if (edit.switched || edit.only_ends_trials) return std::nullopt;
+  const auto problem = check_way_back(staying, plan);
+  if (!problem) return std::nullopt;
+  // Only to name it.
+  while (staying.size() > 1) {
+    const std::vector<Revision> half(staying.begin(), staying.begin() + std::ssize(staying) / 2);
+    if (check_way_back(half, plan)) {
+      staying = half;
+    } else {
+      staying.erase(staying.begin(), staying.begin() + std::ssize(half));
+    }
+  }
+  return refuse(staying.front(), "after this change, its rollback would fail with: " + to_string(*problem));
+}
+
+std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revision>& trials,
+                                                       const Plan& plan) {
+  const LongStep step(cell_.ledger);
+  UndoRecord all;
+  for (const Revision trial : trials) {
+    auto undo = history_.undo_to(Revision{raw(trial) - 1}, Extent::of(*history_.find(trial)));
+    if (!undo) return config::Problem{"", undo.error().message};
+    if (undo->has_site) all.site = std::move(undo->site);
+    all.has_site |= undo->has_site;
+    all.customers.merge(undo->customers);
+  }
+  if (plan.changes_site) all.site = plan.site ? std::optional(*plan.site) : std::nullopt;
+  all.has_site |= plan.changes_site;
+  for (const Customer* deleted : plan.deletions) {
+    if (!deleted->is_border()) all.customers[deleted->name()].reset();
+  }
+  for (const Change& change : plan.changes) {
+    if (change.index != Change::kBorder) all.customers[change.record->config.name] = *change.record;
+  }
+  Edit back = edit_that_brings_back(std::move(all));
+  back.replaces = true;
+  const auto rehearsed = plan_for(back);
+  return rehearsed ? std::nullopt : std::optional(with_customers_name(back, rehearsed.error()));
+}
+
+void Catalog::update_trials(const Edit& edit) {
+  if (edit.dry_run) return;
+  for (const Revision trial : edit.ends_trials) history_.end_trial(trial, Trial::rolled_back);
+  if (!edit.switched) return;
+  for (const auto& [trial, open] : history_.trials()) {
+    if (overlaps(edit, *history_.find(trial))) history_.note_switch(trial, *edit.switched);
+  }
+}
+
+}  // namespace perch::controller
