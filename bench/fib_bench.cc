@@ -91,10 +91,10 @@ void forward(benchmark::State& state, uint8_t customers, size_t routes, size_t b
     }
   }
 }
-BENCHMARK_CAPTURE(forward, small_table, 1, 500, kMaxBatch);
-BENCHMARK_CAPTURE(forward, full_table, 1, bench::kFullTable, kMaxBatch);
+BENCHMARK_CAPTURE(forward, small_table, 1, 500, 128);
+BENCHMARK_CAPTURE(forward, full_table, 1, bench::kFullTable, 128);
 BENCHMARK_CAPTURE(forward, full_table_singly, 1, bench::kFullTable, 1);
-BENCHMARK_CAPTURE(forward, many_customers, 150, 20'000, kMaxBatch);
+BENCHMARK_CAPTURE(forward, many_customers, 150, 20'000, 128);
 BENCHMARK_CAPTURE(forward, many_customers_singly, 150, 20'000, 1);
 
 }  // namespace

@@ -86,6 +86,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-cheaper-gate](a-cheaper-gate.md) | A frame in transit goes straight to the tables, and through their cache of routes. That takes a third off the gate's own code for a packet. A software pipeline lost. Half of a gate's time is the kernel's, for datagrams. |
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
 | [bfd-at-the-gate](bfd-at-the-gate.md) | A BFD session runs at the gate while it is Up, under the gate's lease, and the sandbox only shakes hands. So it costs the hosts nothing, and outlasts their stalls and their loss. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |

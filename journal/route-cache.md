@@ -86,4 +86,4 @@ An entry stands for one call of `longest_match`, and for nothing after it. Only 
 
 `tests/fib/route_cache_test.cc` has these, with lanes that race the writer. `KernelAndUserSpace` holds what the kernel has cached to the trie, under the fuzzer's changes.
 
-**Limits.** IPv6 is not cached: a /48, an id and a value do not fit in the one word that BPF can store at once. User space has no cache, as it overlaps the misses of 32 packets.
+**Limits.** IPv6 is not cached: a /48, an id and a value do not fit in the one word that BPF can store at once. User space had no cache at first, as it overlaps the misses of 32 packets. [It has one now](a-cheaper-gate.md).

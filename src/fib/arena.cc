@@ -11,16 +11,14 @@ constexpr size_t kLineBytes = 64;
 constexpr size_t kMaxCachedSize = 4096;
 constexpr size_t kMaxCachedBytes = 256 << 10;
 constexpr size_t kMaxRetired = 128;
-constexpr size_t kTrimmedBytes = 64 << 10;  // a multiple of any page size
+constexpr size_t kTrimmedBytes = 2 << 20;  // less would split a huge page for good
 
 MutableBytes map_lazily(size_t size) {
   void* block =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   PERCH_CHECK(block != MAP_FAILED);
-  // Lookups are scattered, so huge pages spare them a miss in the TLB. A gate with small tables needs none.
-  constexpr size_t kInSmallPages = 4 << 20;
-  if (size > kInSmallPages)
-    madvise(static_cast<uint8_t*>(block) + kInSmallPages, size - kInSmallPages, MADV_HUGEPAGE);
+  // Lookups are scattered, and even a prefetch waits for a miss in the TLB.
+  madvise(block, size, MADV_HUGEPAGE);
   return {static_cast<uint8_t*>(block), size};
 }
 

@@ -1,6 +1,5 @@
 #include "fib/batch.h"
 
-#include "base/check.h"
 #include "base/prefetch.h"
 #include "fib/fast_path.h"
 #include "fib/rewrite.h"
@@ -8,6 +7,8 @@
 
 namespace perch::fib {
 namespace {
+
+constexpr size_t kGroup = 32;
 
 void prefetch(Memory memory, Ref ref) { prefetch_line(memory.base + ref); }
 
@@ -17,71 +18,104 @@ void prefetch_node(Memory memory, Ref link) {
   if ((link & kIsPath) == 0) prefetch(memory, link + 128);
 }
 
-// Or the record, if the trie has only one.
-void prefetch_second_node(Memory memory, Ref root) {
-  if ((root & kIsPath) != 0) prefetch_node(memory, memory.at<Path>(node_of(root)).next);
-}
+// One frame on its way. Each of these stages reads what the one before it has asked for.
+struct Passage {
+  Packet packet;
+  UserFrame frame;
+  Guess guess;
+  Walk walk;
+  bool is_transit;
+  bool is_walking;  // as its route is not in the cache
 
-void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
-  for (const Packet& packet : packets) {
+  void begin(Memory memory) {
+    const Root& root = memory.at<Root>(0);
+    guess = guess_at(frame, packet);
+    if ((memory.at<Ref>(cache_slot(root, guess.own_mac)) & kHasNoEntries) != 0) guess.destination = 0;
+    prefetch(memory, cache_slot(root, cache_number(packet.vni)));
+    for (const u32 key : {route_key(guess.destination), guess.pe})
+      prefetch(memory, key != 0 ? cache_place(root, guess.own_mac, key).slot : 0);
+    for (Ref at = 0; at < offsetof(VrfRecord, data); at += 64) prefetch(memory, packet.vrf + at);
+  }
+
+  void fetch_entrance(Memory memory) {
+    prefetch(memory, packet.in != 0 ? packet.in : guess_circuit(memory, guess, packet.vni));
+    prefetch(memory, guess_cached(memory, guess.own_mac, guess.pe));
+    if (guess.is_labelled) prefetch(memory, memory.at<VrfRecord>(packet.vrf).table.asbrs);
+    const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
+    prefetch(memory, group);
+    is_walking = group == 0;
+  }
+
+  void enter(Memory memory) {
+    if (packet.in == 0) classify(memory, frame, packet);
     const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
-    prefetch(memory, in.vrf);
-    prefetch(memory, in.vrf + 64);
-    prefetch(memory, in.vrf + 128);
+    const bool is_anothers = packet.vrf != 0 && packet.vrf != in.vrf;
+    packet.verdict = is_anothers ? Verdict::punt : admit(memory, frame, packet);
+    is_transit = packet.verdict != Verdict::punt;
+    is_walking &= packet.verdict == Verdict::undecided;
+    if (packet.verdict != Verdict::undecided) return;
     prefetch(memory, in.traffic);
     if (once(in.is_policed_in) != 0) prefetch_line(&in.policer_in);
+    walk = Walk::from(routes_of(memory, packet), packet.destination, kKeyBits);
+    is_walking &= walk.link != 0;
+    if (is_walking) prefetch_node(memory, walk.link);
   }
-  const auto pes_of = [memory](const Packet& packet) {
-    const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
-    return packet.in != 0 && in.is_core != 0 ? memory.at<VrfRecord>(in.vrf).table.pes : 0;
-  };
-  for (const Packet& packet : packets) prefetch_node(memory, pes_of(packet));
-  for (const Packet& packet : packets) prefetch_second_node(memory, pes_of(packet));
-}
 
-void find_routes(Memory memory, std::span<Packet* const> packets) {
-  std::array<Walk, kMaxBatch> walks;
-  std::array<Walk*, kMaxBatch> walking;
-  size_t size = 0;
-  for (size_t i = 0; i < packets.size(); ++i) {
-    walks[i] = Walk::from(routes_of(memory, *packets[i]), packets[i]->destination, kKeyBits);
-    walking[size] = &walks[i];
-    size += walks[i].link != 0;
+  void step(Memory memory) {
+    walk.step(memory);
+    prefetch_node(memory, walk.link);
+    is_walking = walk.link != 0;
   }
-  while (size != 0) {
-    for (Walk* walk : std::span(walking).first(std::exchange(size, 0))) {
-      walk->step(memory);
-      prefetch_node(memory, walk->link);
-      walking[size] = walk;
-      size += walk->link != 0;
-    }
-  }
-  for (size_t i = 0; i < packets.size(); ++i) {
-    packets[i]->route = walks[i].finish(memory);
-    prefetch(memory, packets[i]->route.value);
-  }
-}
 
-void prefetch_exits(Memory memory, std::span<Packet* const> packets) {
-  const auto circuit_of = [memory](const Packet* packet) {
-    return packet->hop.ref() != 0 ? memory.at<Adjacency>(packet->hop.ref()).circuit : 0;
-  };
-  for (const Packet* packet : packets) {
-    prefetch(memory, circuit_of(packet));
-    if (packet->hop.kind() != Hop::backbone) continue;
-    Ref neighbour = memory.at<Adjacency>(packet->hop.ref()).link;
-    if (const Ref gateways = memory.at<VrfRecord>(packet->vrf).table.gateways;
-        neighbour == 0 && gateways != 0)
-      neighbour = memory.at<Ref>(gateways + sizeof(List) +
-                                 pick(packet->hash, memory.at<List>(gateways).size) * sizeof(Ref));
-    prefetch(memory, neighbour);
+  void find_group(Memory memory) {
+    if (packet.verdict != Verdict::undecided) return;
+    find_cached_route(memory, packet);
+    if (packet.route.value == 0) packet.route = walk.run(memory);
+    prefetch(memory, packet.route.value);
   }
-  for (const Packet* packet : packets) {
-    const Ref circuit = circuit_of(packet);
-    if (circuit == 0) continue;
-    const CircuitRecord& out = memory.at<CircuitRecord>(circuit);
+
+  void find_hop(Memory memory) {
+    if (packet.verdict != Verdict::undecided) return;
+    choose_hop(memory, packet);
+    prefetch(memory, packet.hop.ref());
+    prefetch(memory, gateways(memory));
+  }
+
+  [[nodiscard]] Ref gateways(Memory memory) const {
+    return packet.hop.kind() == Hop::backbone ? memory.at<VrfRecord>(packet.vrf).table.gateways : 0;
+  }
+
+  // With no hop these read the Root, and ask for nothing of use.
+  void fetch_exit(Memory memory) const {
+    const Adjacency& adjacency = memory.at<Adjacency>(packet.hop.ref());
+    prefetch(memory, adjacency.circuit);
+    const Ref list = gateways(memory);
+    const bool is_by_gateway = list != 0 && adjacency.link == 0;
+    prefetch(memory, is_by_gateway ? gateway_at(memory, list, pick(packet.hash, memory.at<List>(list).size))
+                                   : adjacency.link);
+  }
+
+  void fetch_counters(Memory memory) const {
+    if (packet.hop.ref() == 0) return;
+    const CircuitRecord& out = memory.at<CircuitRecord>(memory.at<Adjacency>(packet.hop.ref()).circuit);
     prefetch(memory, out.traffic);
     if (once(out.is_policed_out) != 0) prefetch_line(&out.policer_out);
+  }
+};
+
+void walk_tries(Memory memory, std::span<Passage> group) {
+  std::array<Passage*, kGroup> walking;
+  size_t size = 0;
+  const auto keep_if_walking = [&](Passage& each) {
+    walking[size] = &each;
+    size += each.is_walking ? 1 : 0;
+  };
+  for (Passage& each : group) keep_if_walking(each);
+  while (size != 0) {
+    for (Passage* each : std::span(walking).first(std::exchange(size, 0))) {
+      each->step(memory);
+      keep_if_walking(*each);
+    }
   }
 }
 
@@ -94,31 +128,26 @@ bool UserFrame::has_sound_udp_checksum(u32 ip_at, u32 udp_bytes) const {
   return sum.add(bytes.subspan(ip_at + kAddressesAt, kIpv4Bytes - kAddressesAt + udp_bytes)).finish() == 0;
 }
 
-void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Packet> packets) {
-  PERCH_CHECK(packets.size() <= kMaxBatch && frames.size() == packets.size());
-  for (size_t i = 0; i < packets.size(); ++i) {
-    if (packets[i].in == 0) classify(memory, frames[i], packets[i]);
-    prefetch(memory, packets[i].in);
+[[gnu::flatten]] void decide_batch(Memory memory, size_t size, Batch& batch) {
+  std::array<Passage, kGroup> passages;
+  for (size_t first = 0; first < size; first += kGroup) {
+    const auto group = std::span(passages).first(std::min(kGroup, size - first));
+    for (size_t index = first; Passage & each : group) {
+      each.frame = batch.begin(index++, each.packet = {});
+      each.begin(memory);
+    }
+    for (Passage& each : group) each.fetch_entrance(memory);
+    for (Passage& each : group) each.enter(memory);
+    walk_tries(memory, group);
+    for (Passage& each : group) each.find_group(memory);
+    for (Passage& each : group) each.find_hop(memory);
+    for (const Passage& each : group) each.fetch_exit(memory);
+    for (const Passage& each : group) each.fetch_counters(memory);
+    for (size_t index = first; Passage & each : group) {
+      if (each.packet.verdict == Verdict::undecided) each.packet.verdict = forward(memory, each.packet);
+      batch.end(index++, each.frame, each.packet, each.is_transit);
+    }
   }
-  prefetch_entrances(memory, packets);
-  std::array<Packet*, kMaxBatch> undecided;
-  size_t size = 0;
-  for (size_t i = 0; i < packets.size(); ++i) {
-    Packet& packet = packets[i];
-    packet.verdict = admit(memory, frames[i], packet);
-    if (packet.verdict != Verdict::undecided) continue;
-    prefetch_node(memory, routes_of(memory, packet));
-    undecided[size++] = &packet;
-  }
-  const auto transit = std::span(undecided).first(size);
-  find_routes(memory, transit);
-  for (Packet* packet : transit) {
-    choose_hop(memory, *packet);
-    prefetch(memory, packet->hop.ref());
-    prefetch(memory, memory.at<VrfRecord>(packet->vrf).table.gateways);
-  }
-  prefetch_exits(memory, transit);
-  for (Packet* packet : transit) packet->verdict = forward(memory, *packet);
 }
 
 void write_sent_frame(UserFrame received, const Packet& packet, MutableBytes room) {

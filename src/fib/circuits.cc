@@ -57,8 +57,8 @@ void set_local_filter(VrfRecord& vrf, const config::Customer& customer) {
   std::array<uint64_t, kLocalFilterWords> words{};
   for (const config::Circuit& circuit : customer.circuits) {
     for (const Prefix& own : circuit.addresses) {
-      const uint32_t bit = local_filter_bit(KeyPrefix::of(own.address).key);
-      words[bit / 64] |= uint64_t{1} << bit % 64;
+      const LocalMark mark = local_mark(KeyPrefix::of(own.address).key);
+      words[mark.word] |= mark.bits;
     }
   }
   for (size_t i = 0; i < words.size(); ++i) publish(vrf.local_filter[i], words[i]);

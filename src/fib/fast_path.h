@@ -220,9 +220,9 @@ PERCH_FIB_INLINE bool would_overtake(const Memory& memory, const VrfRecord& vrf,
 
 template <class Memory>
 PERCH_FIB_INLINE bool is_for_sandbox(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
-  const u32 bit = local_filter_bit(p.destination);
-  const Ref word = p.vrf + __builtin_offsetof(VrfRecord, local_filter) + bit / 64 * sizeof(u64);
-  return (once(memory.template at<u64>(word)) >> (bit & 63) & 1) != 0 &&
+  const LocalMark mark = local_mark(p.destination);
+  const Ref word = p.vrf + __builtin_offsetof(VrfRecord, local_filter) + mark.word * sizeof(u64);
+  return (once(memory.template at<u64>(word)) & mark.bits) == mark.bits &&
          find(memory, of_family(vrf.local_addresses, p), p.destination) != 0;
 }
 
@@ -327,9 +327,14 @@ PERCH_FIB_INLINE Ref routes_of(const Memory& memory, const Packet& p) {
 }
 
 template <class Memory>
-PERCH_FIB_INLINE void find_route(const Memory& memory, Packet& p) {
+PERCH_FIB_INLINE void find_cached_route(const Memory& memory, Packet& p) {
   const Ref ipv4_routes = p.vrf + __builtin_offsetof(VrfRecord, table.routes);
   if (p.is_ipv6 == 0) p.route = find_cached(memory, p, ipv4_routes, route_key(p.destination.high >> 32));
+}
+
+template <class Memory>
+PERCH_FIB_INLINE void find_route(const Memory& memory, Packet& p) {
+  find_cached_route(memory, p);
   if (p.route.value == 0) p.route = longest_match(memory, routes_of(memory, p), p.destination, kKeyBits);
   fetch_exit(memory, p.route.value, p.lane);
 }

@@ -54,16 +54,20 @@ PERCH_FIB_INLINE Ref guess_cached(const Memory& memory, u64 own_mac, u32 key) {
 }
 
 template <class Memory>
+PERCH_FIB_INLINE Ref guess_circuit(const Memory& memory, Guess guess, u64 vni) {
+  const u64 number = guess.pe != 0 || guess.is_labelled ? guess.own_mac : cache_number(vni);
+  return once(memory.template at<Ref>(cache_slot(memory.template at<Root>(0), number))) & ~kHasNoEntries;
+}
+
+template <class Memory>
 PERCH_FIB_INLINE void fetch_ahead(const Memory& memory, Guess guess, u64 vni, u32 lane) {
   const Root& root = memory.template at<Root>(0);
   const Ref core = once(memory.template at<Ref>(cache_slot(root, guess.own_mac)));
-  const Ref circuit = guess.pe != 0 || guess.is_labelled
-                          ? core
-                          : once(memory.template at<Ref>(cache_slot(root, cache_number(vni))));
+  const Ref circuit = guess_circuit(memory, guess, vni);
   if ((core & kHasNoEntries) != 0) guess.destination = guess.pe = 0;
   const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
   const Ref pe = guess_cached(memory, guess.own_mac, guess.pe);
-  const CircuitRecord& in = memory.template at<CircuitRecord>(circuit & ~kHasNoEntries);
+  const CircuitRecord& in = memory.template at<CircuitRecord>(circuit);
   fetch_early<192>(memory, once(in.vrf));
   fetch_early<1>(memory, once(in.traffic) + lane * kLaneStride);
   fetch_exit(memory, group, lane);

@@ -317,10 +317,16 @@ PERCH_FIB_INLINE Ref cache_slot(const Root& root, u64 number) {
   return root.circuit_cache + ((number ^ number >> 24) & root.circuit_cache_mask) * sizeof(Ref);
 }
 
-// A Bloom filter with one bit for each of a customer's own addresses.
+// A Bloom filter with three bits of one word for each of a customer's own addresses.
 inline constexpr u32 kLocalFilterWords = 8;
-PERCH_FIB_INLINE u32 local_filter_bit(Key address) {
-  return (address.high >> 32 ^ address.high ^ address.low) * 0x9e3779b97f4a7c15 >> 55;
+struct LocalMark {
+  u32 word;
+  u64 bits;
+};
+PERCH_FIB_INLINE LocalMark local_mark(Key address) {
+  const u64 hash = (address.high >> 32 ^ address.high ^ address.low) * 0x9e3779b97f4a7c15;
+  return {static_cast<u32>(hash >> 61),
+          u64{1} << (hash >> 55 & 63) | u64{1} << (hash >> 49 & 63) | u64{1} << (hash >> 43 & 63)};
 }
 
 inline constexpr u32 kMaxGrants = 4;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The kernel's cache of what the tries have answered: the route of an IPv4 /24, and the record of a PE.
+// A cache of what the tries have answered: the route of an IPv4 /24, and the record of a PE.
 //
 // An entry is one word. Its place follows from the frame alone, so a lane can load it before it knows whose
 // frame that is; see fetch_ahead.h. It holds all of its key that the place does not, and its customer's
@@ -101,7 +101,7 @@ PERCH_FIB_INLINE Match fill_cache(const Memory& memory, const Packet& p, Ref tri
 template <class Memory>
 PERCH_FIB_INLINE Match find_cached(const Memory& memory, const Packet& p, Ref trie, u32 key) {
   const u32 id = once(memory.template at<VrfRecord>(p.vrf).cache_id);
-  if (id == 0 || p.stage != Stage::kernel) return {};
+  if (id == 0) return {};
   const CachePlace place = cache_place(memory.template at<Root>(0), p.own_mac, key);
   const CacheEntry entry{once(memory.template at<u64>(place.slot))};
   if (entry.id() == id && entry.mark() == place.mark) return entry.match();

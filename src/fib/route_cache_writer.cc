@@ -21,7 +21,7 @@ constexpr uint32_t kLastId = (1 << CacheEntry::kIdBits) - 1;
 // The block is still all zeros.
 RouteCacheWriter::RouteCacheWriter(Arena& arena) : arena_(arena) {
   const size_t slots = std::min(std::bit_floor(arena.size() / kBlockBytesForEachSlot), kMostSlots);
-  if (arena.lanes() == 1 || slots < kLeastCacheSlots) return;
+  if (slots < kLeastCacheSlots) return;
   Root& root = arena.at<Root>(0);
   root.route_cache = arena.allocate(slots * sizeof(CacheEntry));
   root.route_cache_mask = slots - 1;

@@ -8,7 +8,7 @@ namespace perch::fib {
 
 class RouteCacheWriter {
  public:
-  // Only a block that kernel programs share has a cache.
+  // A small block has no cache.
   explicit RouteCacheWriter(Arena& arena);
 
   // A customer starts with nothing cached. Its MAC address places its entries, so no lane may be going by an

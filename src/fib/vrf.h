@@ -84,6 +84,8 @@ class Vrf {
   // Calls `add` for each circuit that has counted anything since the last call, removed ones too.
   void take_counts(absl::FunctionRef<void(const Counts&)> add) { circuits_.take_counts(add); }
 
+  // For Packet::vrf.
+  [[nodiscard]] Ref record() const { return circuits_.vrf(); }
   // For Packet::in. It lasts until the next configure().
   [[nodiscard]] Ref find_circuit(Vni vni) const { return circuits_.find(vni); }
 

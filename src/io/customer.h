@@ -30,6 +30,19 @@ struct Customer : ForwardingState, HandoverState {
     Time until{};
   };
 
+  // What a session's segment needs beyond prefetch(), and then what that leads to.
+  void prefetch_for_control() const {
+    prefetch_between(&attachment.core().addresses, static_cast<const ForwardingState*>(this) + 1);
+    prefetch_object(untested_ports);
+  }
+  void prefetch_for_control(const Circuit& circuit) const {
+    attachment.prefetch_index();
+    counters.prefetch(circuit.index);
+    control_policer.prefetch(circuit);
+    sessions.prefetch();
+    prefetch_line(target.link);
+  }
+
   // For which this node's thread may stall. The kernel answers no KEEPALIVE.
   [[nodiscard]] Duration own_bfd_silence() const {
     const bool can_wait = bfd.is_in_kernel && may_use_kernel && crashes.has_long_hold_times();

@@ -253,6 +253,7 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     } else if (const auto found = customers_.find(record.header.customer); found != customers_.end()) {
       customer = found->second.get();
       customer->prefetch();
+      prefetch_line(&customer->gate);
       if (record.payload.size() == wire::kArpFrameBytes && is_suppressed_arp(now, *customer, record))
         continue;
       if (++size == leavers_.size()) send_group();

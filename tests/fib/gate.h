@@ -12,6 +12,24 @@
 
 namespace perch::fib {
 
+// For packets whose first part is filled in.
+inline void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Packet> packets) {
+  struct Spans final : Batch {
+    UserFrame begin(size_t index, Packet& packet) override {
+      packet = packets[index];
+      return frames[index];
+    }
+    void end(size_t index, UserFrame /*frame*/, const Packet& packet, bool /*in_transit*/) override {
+      packets[index] = packet;
+    }
+    std::span<const UserFrame> frames;
+    std::span<Packet> packets;
+  } spans;
+  spans.frames = frames;
+  spans.packets = packets;
+  decide_batch(memory, packets.size(), spans);
+}
+
 inline constexpr Ipv4Address kSwitch{0x7f000001};
 inline constexpr Ipv4Address kOtherSwitch{0x7f000002};
 inline constexpr Vni kWest{10};  // of customer 1

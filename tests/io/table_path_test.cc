@@ -85,6 +85,36 @@ TEST_F(TablePath, TakesOverWhatWaitsForTheHostFirstAndCountsEachOnce) {
   EXPECT_EQ(counts().forwarded_packets(), 4U);
 }
 
+TEST_F(TablePath, TakesAnUncheckedFrameOnlyIfItIsInTransitAndOvertakesNone) {
+  const auto takes = [&](Customer& addressee, const test::Sent& frame) {
+    bool is_taken = false;
+    dispatcher.offer(addressee, frame.frame(), is_taken);
+    dispatcher.finish_group(network.time);
+    return is_taken;
+  };
+  const auto transit = [](uint16_t number) { return fib::from_west({"10.1.0.1", "10.2.0.1", number}); };
+  fib.renew(owner, kNever);
+  EXPECT_FALSE(takes(customer, transit(1))) << "its path has yet to be chosen";
+  offer(2);
+  EXPECT_THAT(end_round(), ElementsAre(2));
+  EXPECT_TRUE(takes(customer, transit(3)));
+  EXPECT_FALSE(takes(customer, fib::from_west({"10.1.0.1", "224.0.0.5", 4})));
+  test::Sent from_stranger = transit(5);
+  from_stranger.port.via = {0x01020304};
+  EXPECT_FALSE(takes(customer, from_stranger));
+
+  Customer namesake{Incarnation{1}, CustomerId{2}, fabric, nullptr};
+  namesake.attachment = Attachment(fib::config_of(2));
+  configure_vrf(fib, namesake, fib::config_of(2));
+  namesake.goes_by_table = namesake.may_use_kernel = true;
+  EXPECT_FALSE(takes(namesake, transit(6))) << "it came by another's circuit";
+
+  dispatcher.hold(network.time, customer, transit(7).frame());
+  EXPECT_FALSE(takes(customer, transit(8)));
+  EXPECT_THAT(end_round(), ElementsAre(3, 7));
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 3U);
+}
+
 TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileTheOwnerIsInDoubt) {
   customer.is_owner_in_doubt = true;
   fib.renew(owner, network.time + 10ms);

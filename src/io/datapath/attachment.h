@@ -6,6 +6,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "base/cost.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "base/search.h"
 #include "config/site.h"
@@ -34,6 +35,13 @@ struct Circuit {
   }
 };
 
+// All of a usual customer's vector, and the first lines of a larger one's.
+template <class T>
+void prefetch_start(const std::vector<T>& vector) {
+  constexpr size_t kMostBytes = 256;
+  prefetch_between(vector.data(), vector.data() + std::min(vector.size(), kMostBytes / sizeof(T)));
+}
+
 enum class Plane : uint8_t { data, control };
 
 class Attachment {
@@ -49,6 +57,8 @@ class Attachment {
     const Vni* found = find_sorted(vnis_, vni);
     return found == nullptr ? nullptr : &circuits_[static_cast<size_t>(found - vnis_.data())];
   }
+
+  void prefetch_index() const { prefetch_start(vnis_); }
 
   // Circuit::index, without the cache miss of reading the circuit.
   [[nodiscard]] std::optional<size_t> index_of(Vni vni) const {

@@ -11,11 +11,6 @@ namespace {
 
 Ipv4Address address_of(const Customer& customer) { return customer.attachment.core().addresses.front().v4(); }
 
-// A number is hashed in a fraction of the time that six bytes take.
-uint64_t key_of(const MacAddress& mac) {
-  return uint64_t{load_be<uint16_t>(&mac.octets[4])} << 32 | load_be<uint32_t>(&mac.octets[0]);
-}
-
 // See runtime::Sender::Mark. None if the kernel would take the frame for one of the sandbox's own.
 runtime::Sender::Mark::Addresses addresses_to_spare(const Circuit& circuit, Bytes frame) {
   const auto end_of = [](const IpAddress& address) {
@@ -44,7 +39,7 @@ void for_each_trunk(const Customer& customer, auto visit) {
 void Classifier::add(Customer& customer) {
   for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
   for_each_trunk(customer, [&](CircuitKey trunk) { trunks_[trunk][customer.id] = &customer; });
-  by_mac_[key_of(customer.attachment.mac())] = &customer;
+  by_mac_[key_of(customer.attachment.mac().octets.data())] = &customer;
   by_address_[address_of(customer)] = &customer;
 }
 
@@ -59,7 +54,7 @@ void Classifier::remove(const Customer& customer) {
     trunks_[trunk].erase(customer.id);
     if (trunks_[trunk].empty()) trunks_.erase(trunk);
   });
-  erase(by_mac_, key_of(customer.attachment.mac()), std::identity{});
+  erase(by_mac_, key_of(customer.attachment.mac().octets.data()), std::identity{});
   erase(by_address_, address_of(customer), std::identity{});
 }
 
@@ -105,15 +100,12 @@ std::optional<runtime::Sender> Classifier::sender_of(Bytes datagram) const {
 }
 
 Customer* Classifier::on_core(Bytes frame) const {
-  const auto find = [](const auto& map, const auto& key) {
-    const auto found = map.find(key);
-    return found == map.end() ? nullptr : found->second;
-  };
   const auto ethernet = wire::parse_ethernet(frame);
   if (!ethernet) return nullptr;
-  if (!ethernet->destination.is_multicast()) return find(by_mac_, key_of(ethernet->destination));
+  if (!ethernet->destination.is_multicast()) return addressee_of(frame);
   const auto arp = ethernet->type == wire::EtherType::arp ? wire::parse_arp(ethernet->payload) : std::nullopt;
-  return arp ? find(by_address_, arp->target) : nullptr;
+  const auto found = arp ? by_address_.find(arp->target) : by_address_.end();
+  return found == by_address_.end() ? nullptr : found->second;
 }
 
 }  // namespace perch::io

@@ -21,6 +21,12 @@ class Classifier {
 
   [[nodiscard]] Match classify(const wire::Frame& frame) const;
   [[nodiscard]] std::optional<runtime::Sender> sender_of(Bytes datagram) const;
+  // The customer that has the frame's destination address, whichever circuit it came by.
+  [[nodiscard]] Customer* addressee_of(Bytes frame) const {
+    if (frame.size() < sizeof(MacAddress)) return nullptr;
+    const auto found = by_mac_.find(key_of(frame.data()));
+    return found == by_mac_.end() ? nullptr : found->second;
+  }
   void prefetch(Vni vni) const { by_vni_.prefetch(vni); }
 
   [[nodiscard]] const auto& by_address() const { return by_address_; }
@@ -33,6 +39,11 @@ class Classifier {
   }
 
  private:
+  // A number is hashed in a fraction of the time that six bytes take.
+  static uint64_t key_of(const uint8_t* mac) {
+    return uint64_t{load_be<uint16_t>(mac + 4)} << 32 | load_be<uint32_t>(mac);
+  }
+
   [[nodiscard]] Customer* on_core(Bytes frame) const;
   [[nodiscard]] CircuitKey outermost_circuit(CircuitKey key) const;
 

@@ -29,6 +29,10 @@ class ControlPolicer {
   bool admit_unproven(Time now, const Attachment& attachment, const Circuit& circuit, Unproven kind,
                       size_t frame_bytes);
 
+  void prefetch(const Circuit& circuit) const {
+    if (!circuit.is_core && circuit.index <= circuits_.size()) prefetch_line(&circuits_[circuit.index - 1]);
+  }
+
  private:
   struct Buckets {
     TokenBucket unicast;

@@ -24,7 +24,6 @@ constexpr Duration kLongestHold = 1s;
 constexpr Duration kLongestBurst = kLongestHold / 2;
 
 // While the gate is overloaded.
-constexpr uint32_t kFramesInSpell = 32;
 // To queue a frame costs more than to forward it. In a spell without end every customer's would be queued,
 // and the gate would never catch up.
 constexpr Duration kLongestSpell = 20ms;
@@ -112,7 +111,7 @@ void Dispatcher::set_io_nodes(uint32_t count) {
     if (!customer.may_use_kernel) [[unlikely]]
       review(customer);
     const bool must_wait = (has_had_its_share(customer) && is_far_behind_) || !customer.backlog.empty();
-    return must_wait ? hold(now, customer, frame) : tables_.add(now, customer, circuit, frame);
+    return must_wait ? hold(now, customer, frame) : tables_.add(customer, circuit, frame);
   }
   if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
@@ -401,8 +400,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
     if (customer.goes_by_table)
-      return plane == Plane::data ? tables_.add(now, customer, circuit, frame)
-                                  : punt(now, customer, plane, frame);
+      return plane == Plane::data ? tables_.add(customer, circuit, frame) : punt(now, customer, plane, frame);
     plane == Plane::data && !takes_data(now, customer) ? kept.push(block.since, frame)
                                                        : pass_on(now, customer, plane, frame);
   });

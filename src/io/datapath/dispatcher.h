@@ -32,6 +32,8 @@
 
 namespace perch::io {
 
+inline constexpr uint32_t kFramesInSpell = 32;
+
 class Dispatcher final : private TableForwarder::Listener {
  public:
   Dispatcher(node::Fabric& fabric, const runtime::Network& network, const fib::Fib& fib, Egress& egress,
@@ -43,6 +45,15 @@ class Dispatcher final : private TableForwarder::Listener {
 
   // The frame's bytes must last until finish_group().
   void steer(Time now, Customer& customer, const Circuit& circuit, Plane plane, const wire::Frame& frame);
+  // A shorter way, for a frame of which only the destination has been read. If it is in transit, and would go
+  // by the table at once, finish_group() deals with it and sets `is_taken`. Call note_taken() then.
+  void offer(Customer& customer, const wire::Frame& frame, bool& is_taken) {
+    const bool has_spent_share = customer.spell == spell_ && customer.passed_in_spell >= kFramesInSpell;
+    if (customer.goes_by_table && customer.may_use_kernel && !customer.is_left_to_owner &&
+        customer.backlog.empty() && !(is_far_behind_ && has_spent_share))
+      tables_.offer(customer, frame, is_taken);
+  }
+  void note_taken(Customer& customer) const { has_had_its_share(customer); }
   void finish_group(Time now) { tables_.run(now); }
 
   static constexpr size_t kBulkBytes = 536;  // a full segment's at least

@@ -14,8 +14,9 @@
 
 namespace perch::io {
 
-// The part of a customer that its frames touch. What every frame needs comes first.
-struct ForwardingState {
+// The part of a customer that its frames touch. What a frame in transit needs is in its first cache line,
+// and what every other frame needs comes next.
+struct alignas(64) ForwardingState {
   explicit ForwardingState(CustomerId customer) : id(customer) {}
 
   // Where frames go, and under which epoch.
@@ -56,6 +57,7 @@ struct ForwardingState {
 
   void remove_vrf() {
     vrf.reset();
+    in_fib = 0;
     goes_by_table = may_use_kernel = false;
     decided_in_user_space = 0;
   }
@@ -66,30 +68,32 @@ struct ForwardingState {
   }
 
   CustomerId id;
+  fib::Ref in_fib = 0;  // of its Vrf
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
-  bool relays_backlog = false;        // to `target`, although the steering is closed
-  bool is_owner_in_doubt = false;     // see dispatcher.h
-  bool goes_by_table = false;         // likewise
-  bool may_use_kernel = false;        // likewise
-  bool is_left_to_owner = false;      // likewise
-  bool awaits_review = false;         // likewise
+  bool relays_backlog = false;     // to `target`, although the steering is closed
+  bool is_owner_in_doubt = false;  // see dispatcher.h
+  bool goes_by_table = false;      // likewise
+  bool may_use_kernel = false;     // likewise
+  bool is_left_to_owner = false;   // likewise
+  bool awaits_review = false;      // likewise
+  uint32_t spell = 0;              // likewise
+  uint32_t passed_in_spell = 0;
+  Time relayed_until{};  // an earlier gate may be relaying
+  std::unique_ptr<Capture> capture;
+  std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
+  Backlog backlog;
+
   std::unique_ptr<fib::Vrf> vrf;      // null if there is no room even for its circuits
   bool has_recovering_owner = false;  // and grants of a lease, so a lapse is brief
   bool awaits_announcements = false;  // its data is held; see Merge::kAnnouncedWithin
   Target target;
-  Backlog backlog;
   uint64_t packets = 0;
   uint64_t decided_in_user_space = 0;  // by its Vrf, which counts them too; see collect_counts()
-  uint32_t spell = 0;                  // see dispatcher.h
-  uint32_t passed_in_spell = 0;
-  uint64_t offered = 0;    // to its backlog, on the scale of Dispatcher::allowance()
-  Time backlog_seen_at{};  // since then it has waited for nothing but the gate's time
+  uint64_t offered = 0;                // to its backlog, on the scale of Dispatcher::allowance()
+  Time backlog_seen_at{};              // since then it has waited for nothing but the gate's time
   size_t backlog_seen_bytes = 0;
   size_t shed_from = SIZE_MAX;  // bytes of backlog
-  Time relayed_until{};         // an earlier gate may be relaying
-  std::unique_ptr<Capture> capture;
-  std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
   CircuitCounters counters;
   Attachment attachment;
   DataPolicer data_policer;

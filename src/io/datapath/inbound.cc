@@ -56,10 +56,14 @@ bool is_bgp(const wire::IpPacket& packet) {
   return packet.protocol == wire::Protocol::tcp && (source == kBgpPort || destination == kBgpPort);
 }
 
+bool is_fragment(const wire::IpPacket& packet) {
+  return (packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0;
+}
+
 // BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
 bool is_for_control_plane(const Customer& customer, const Circuit& circuit, const wire::IpPacket& packet) {
   const Attachment& attachment = customer.attachment;
-  if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
+  if (is_fragment(packet)) return false;
   if (packet.protocol == wire::Protocol::udp) {
     if (customer.sessions.has_bfd_packet(circuit.vni, packet)) return true;
     if (circuit.is_core && wire::probe_in_tunnel(packet)) return true;
@@ -86,7 +90,7 @@ bool is_request_of_lan(const wire::EthernetFrame& frame, const std::optional<wir
   return udp && udp->destination_port == wire::dhcp_server_port(packet->family());
 }
 
-// For a unicast frame that the control plane needs. It is ARP if it has no `packet`.
+// For a unicast frame that the control plane needs, but for a known segment. It is ARP if it has no `packet`.
 std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, const Circuit& circuit,
                                                       const std::optional<wire::IpPacket>& packet) {
   using enum ControlPolicer::Unproven;
@@ -94,8 +98,7 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
   if (packet->protocol == wire::Protocol::udp && !customer.sessions.has_bfd_packet(circuit.vni, *packet) &&
       !wire::probe_in_tunnel(*packet))
     return bfd;
-  const Vni of_session = customer.attachment.session_circuit(circuit, packet->destination);
-  if (is_bgp(*packet) && !customer.sessions.has_segment(of_session, *packet)) return bgp;
+  if (is_bgp(*packet)) return bgp;
   return std::nullopt;
 }
 
@@ -122,6 +125,15 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
              : policer.admit_other(now, customer.attachment, circuit, size);
 }
 
+// Nearly every control frame is one, and it is of interest only to the policer and the sandbox.
+bool is_known_segment(const Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet && !is_multicast(frame) ? wire::parse_ip(*ethernet) : std::nullopt;
+  return packet && !is_fragment(*packet) && is_bgp(*packet) &&
+         customer.sessions.has_segment(customer.attachment.session_circuit(circuit, packet->destination),
+                                       *packet);
+}
+
 // From a gate that may have had it too briefly for the switches to follow.
 bool is_coming_back(const Customer& customer) {
   return customer.steering == ownership::Steering::Kind::closed &&
@@ -136,7 +148,7 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
     wire::Frame& frame = arrivals_[arrived_].frame = {{vni, datagram.peer.address}, bytes};
     wire::remove_tags(frame, rewritten_[arrived_]);
-    classifier_.prefetch(frame.port.vni);
+    prefetch_line(arrivals_[arrived_].match.customer = classifier_.addressee_of(frame.bytes));
     if (reachability_.take_reply(now, frame, datagram.bytes[0] == wire::kBundleMark)) [[unlikely]]
       return;
     if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, arrived_))
@@ -148,7 +160,33 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
 }
 
 void Inbound::finish_group() {
-  admit_group(arrived_at_, std::span(arrivals_).first(std::exchange(arrived_, 0)));
+  std::span<Arrival> rest = take_transit(arrived_at_, std::span(arrivals_).first(std::exchange(arrived_, 0)));
+  for (size_t size = 0; !rest.empty(); rest = rest.subspan(size))
+    admit_group(arrived_at_, rest.first(size = std::min(rest.size(), kAdmittedTogether)));
+}
+
+// Returns the others, in their order.
+std::span<Inbound::Arrival> Inbound::take_transit(Time now, std::span<Arrival> group) {
+  for (auto& [frame, match, is_taken] : group) {
+    is_taken = false;
+    Customer* customer = match.customer;
+    if (customer != nullptr && customer->is_gate() && !customer->capture && !customer->bypass &&
+        now >= customer->relayed_until && frame.bytes.size() <= wire::kMaxFrameBytes)
+      dispatcher_.offer(*customer, frame, is_taken);
+  }
+  dispatcher_.finish_group(now);
+  size_t others = 0;
+  for (const Arrival& arrival : group) {
+    if (arrival.is_taken) {
+      dispatcher_.note_taken(*arrival.match.customer);
+    } else {
+      classifier_.prefetch(arrival.frame.port.vni);
+      group[others++] = arrival;
+    }
+  }
+  admitted_ += group.size() - others;
+  control_over_data_ -= std::ssize(group) - static_cast<ptrdiff_t>(others);
+  return group.first(others);
 }
 
 // False if the packet cannot carry the outer header's mark.
@@ -168,13 +206,18 @@ void Inbound::finish_group() {
 }
 
 [[gnu::flatten]] void Inbound::admit_group(Time now, std::span<Arrival> group) {
-  for (auto& [frame, match] : group) {
+  for (auto& [frame, match, is_taken] : group) {
     match = classifier_.classify(frame);
     if (match.customer == nullptr) continue;
     match.customer->prefetch();
     prefetch_between(match.circuit, match.circuit + 1);
+    if (match.customer->goes_by_table) match.customer->prefetch_for_control();
   }
-  for (const auto& [frame, match] : group) {
+  for (const auto& [frame, match, is_taken] : group) {
+    if (match.customer != nullptr && match.customer->goes_by_table)
+      match.customer->prefetch_for_control(*match.circuit);
+  }
+  for (const auto& [frame, match, is_taken] : group) {
     if (match.customer != nullptr) {
       admit(now, *match.customer, *match.circuit, frame);
     } else if (!spread_announcement(now, frame)) {
@@ -220,6 +263,11 @@ void Inbound::finish_group() {
   drop(reason);
 }
 
+void Inbound::note_tested(Customer& customer, wire::Port port) {
+  if (customer.untested_ports.erase(port) != 0 && customer.untested_ports.empty())
+    unheeded_.push_back(customer.id);
+}
+
 void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
   if (customer.capture) [[unlikely]]
     customer.capture->add(now, Capture::Direction::in, frame);
@@ -227,14 +275,17 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (!plane) return drop(plane.error());
   if (customer.bypass && !is_multicast(frame)) [[unlikely]]
     end_bypass(customer, frame.port);
-  if (*plane == Plane::control) {
+  if (*plane == Plane::control && is_known_segment(customer, circuit, frame)) {
+    if (!customer.control_policer.admit(now, customer.attachment, circuit, false, frame.bytes.size()))
+      return drop(Drop::control_limit);
+    note_tested(customer, frame.port);
+  } else if (*plane == Plane::control) {
     const bool is_taken = bfd_.take(now, customer, frame);
     if (!is_taken && !admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core && !is_taken) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
     if (!is_multicast(frame)) {
       reachability_.note_unicast(now, frame);
-      if (customer.untested_ports.erase(frame.port) != 0 && customer.untested_ports.empty())
-        unheeded_.push_back(customer.id);
+      note_tested(customer, frame.port);
     }
     if (is_taken) {
       ++admitted_;

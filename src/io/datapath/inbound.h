@@ -3,7 +3,8 @@
 // The way of a frame into an I/O node: find its customer, check it, police it, and give it to the Dispatcher.
 //
 // Frames go in groups. What each will read is first asked for, a step at a time for all, so that they wait
-// for memory together.
+// for memory together. Those in transit, of a customer at which nothing is going on, skip all of that: the
+// tables check and police them, as they do in the kernel.
 //
 // For a while after a customer's gate has moved here, its frames come by two ways: straight from the switch,
 // and relayed by the old gate. Merge keeps them in order. A switch that learns sends each frame by one way,
@@ -78,15 +79,19 @@ class Inbound {
   bool take_mostly_control() { return std::exchange(control_over_data_, 0) > 1; }
 
  private:
-  static constexpr size_t kGroup = 32;
+  static constexpr size_t kGroup = 128;
+  static constexpr size_t kAdmittedTogether = 32;
 
   struct Arrival {
     wire::Frame frame;
     Classifier::Match match;
+    bool is_taken = false;  // by the tables
   };
 
   bool take_congestion_mark(uint8_t outer_class, size_t arrival);
+  std::span<Arrival> take_transit(Time now, std::span<Arrival> group);
   void admit_group(Time now, std::span<Arrival> group);
+  void note_tested(Customer& customer, wire::Port port);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void admit_after_move(Time now, Customer& customer, const Circuit& circuit, Plane plane,
                         const wire::Frame& frame);

@@ -31,6 +31,7 @@ class KnownSessions {
   // the gate learns their sessions from that.
   void note_border_segment(const wire::Frame& frame);
 
+  void prefetch() const { prefetch_start(bgp_); }
   [[nodiscard]] bool has_segment(Vni circuit, const wire::IpPacket& packet) const;
   [[nodiscard]] bool has_bfd_packet(Vni circuit, const wire::IpPacket& packet) const;
 

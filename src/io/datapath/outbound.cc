@@ -49,6 +49,7 @@ uint64_t flow_of(const Outbound::Leaver& leaver, uint64_t hash) {
 }  // namespace
 
 [[gnu::flatten]] void Outbound::let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group) {
+  for (const Leaver& leaver : group) leaver.customer->attachment.prefetch_index();
   for (auto& [record, customer, circuit] : group) {
     circuit = customer->attachment.find_circuit(record.header.port.vni);
     if (circuit != nullptr) prefetch_between(circuit, &circuit->addresses);

@@ -31,42 +31,51 @@ Bytes as_policed(Bytes frame, const fib::Packet& packet, Buffer& room) {
 void link_to_vrf(Customer& customer) {
   customer.vrf->set_dark(customer.table.dark_circuits());
   customer.attachment.link_to(*customer.vrf);
+  customer.in_fib = customer.vrf->record();
 }
 
 }  // namespace
 
-void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
-  customers_[size_] = &customer;
-  frames_[size_] = {frame.bytes};
-  packets_[size_] = {.now = now.time_since_epoch().count(),
-                     .vni = raw(frame.port.vni),
-                     .via = frame.port.via.value,
-                     .frame_bytes = static_cast<uint32_t>(frame.bytes.size()),
-                     .in = circuit.in_fib};
-  if (++size_ == fib::kMaxBatch) run(now);
+[[gnu::noinline]] void TableForwarder::run(Time now) {
+  if (jobs_.empty()) return;
+  egress_.note_check(now_ = now);
+  fib::decide_batch(memory_, jobs_.size(), *this);
+  jobs_.clear();
+  for (const auto& [job, packet] : punted_) punt(now, job, packet);
+  punted_.clear();
 }
 
-[[gnu::noinline]] void TableForwarder::run(Time now) {
-  const size_t size = std::exchange(size_, 0);
-  if (size == 0) return;
-  fib::decide_batch(memory_, std::span(frames_).first(size), std::span(packets_).first(size));
-  egress_.note_check(now);
-  for (size_t i = 0; i < size; ++i) {
-    const fib::Packet& packet = packets_[i];
-    Customer& customer = *customers_[i];
-    const wire::Frame frame{{Vni{packet.vni}, {packet.via}}, frames_[i].bytes};
-    if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
-      if (packet.drop == fib::Drop::unresolved && may_amend_table(customer)) resolve(now, customer, packet);
-      if (packet.drop == fib::Drop::too_big && take_oversize(now, customer, frame, packet)) continue;
-      Buffer remarked;
-      listener_.on_punted(now, customer, {frame.port, as_policed(frame.bytes, packet, remarked)});
-      continue;
-    }
-    ++customer.decided_in_user_space;
-    if (packet.verdict == fib::Verdict::send) send(now, customer, frames_[i], packet);
-    if (packet.has_sender_moved != 0) [[unlikely]]
-      listener_.on_sender_moved(now, customer, frame);
+fib::UserFrame TableForwarder::begin(size_t index, fib::Packet& packet) {
+  const Job& job = jobs_[index];
+  packet.now = now_.time_since_epoch().count();
+  packet.vni = raw(job.frame.port.vni);
+  packet.via = job.frame.port.via.value;
+  packet.frame_bytes = static_cast<uint32_t>(job.frame.bytes.size());
+  packet.in = job.in;
+  packet.vrf = job.customer->in_fib;
+  return {job.frame.bytes};
+}
+
+void TableForwarder::end(size_t index, fib::UserFrame frame, const fib::Packet& packet, bool in_transit) {
+  const Job& job = jobs_[index];
+  Customer& customer = *job.customer;
+  if (job.is_taken != nullptr && !(*job.is_taken = in_transit)) return;
+  if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
+    if (job.is_taken != nullptr) ++customer.packets;
+    return void(punted_.emplace_back(job, packet));
   }
+  if (job.is_taken == nullptr) ++customer.decided_in_user_space;
+  if (packet.verdict == fib::Verdict::send) send(now_, customer, frame, packet);
+  if (packet.has_sender_moved != 0) [[unlikely]]
+    listener_.on_sender_moved(now_, customer, job.frame);
+}
+
+void TableForwarder::punt(Time now, const Job& job, const fib::Packet& packet) {
+  Customer& customer = *job.customer;
+  if (packet.drop == fib::Drop::unresolved && may_amend_table(customer)) resolve(now, customer, packet);
+  if (packet.drop == fib::Drop::too_big && take_oversize(now, customer, job.frame, packet)) return;
+  Buffer remarked;
+  listener_.on_punted(now, customer, {job.frame.port, as_policed(job.frame.bytes, packet, remarked)});
 }
 
 [[gnu::flatten]] void TableForwarder::send(Time now, Customer& customer, fib::UserFrame frame,

@@ -8,7 +8,7 @@
 
 namespace perch::io {
 
-class TableForwarder {
+class TableForwarder final : private fib::Batch {
  public:
   // Takes the frames that the tables leave to the sandbox.
   class Listener {
@@ -24,10 +24,30 @@ class TableForwarder {
       : memory_(fib.memory()), egress_(egress), listener_(listener) {}
 
   // The frame's bytes must last until run().
-  void add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
+  void add(Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+    jobs_.emplace_back(&customer, frame, circuit.in_fib, nullptr);
+  }
+  // The same, for a frame of which nothing has been checked. run() sets `is_taken` if it is the customer's
+  // and in transit, and otherwise leaves it alone.
+  void offer(Customer& customer, const wire::Frame& frame, bool& is_taken) {
+    jobs_.emplace_back(&customer, frame, 0, &is_taken);
+  }
   void run(Time now);
 
  private:
+  struct Job {
+    Job(Customer* whose, const wire::Frame& its_frame, fib::Ref circuit, bool* answer)
+        : customer(whose), frame(its_frame), in(circuit), is_taken(answer) {}
+
+    Customer* customer;
+    wire::Frame frame;
+    fib::Ref in;
+    bool* is_taken;
+  };
+
+  fib::UserFrame begin(size_t index, fib::Packet& packet) override;
+  void end(size_t index, fib::UserFrame frame, const fib::Packet& packet, bool in_transit) override;
+  void punt(Time now, const Job& job, const fib::Packet& packet);
   void send(Time now, Customer& customer, fib::UserFrame frame, const fib::Packet& packet);
   void resolve(Time now, Customer& customer, const fib::Packet& packet);
 
@@ -40,10 +60,10 @@ class TableForwarder {
   fib::Memory memory_;
   Egress& egress_;
   Listener& listener_;
-  size_t size_ = 0;
-  std::array<Customer*, fib::kMaxBatch> customers_{};
-  std::array<fib::UserFrame, fib::kMaxBatch> frames_{};
-  std::array<fib::Packet, fib::kMaxBatch> packets_{};
+  Time now_{};
+  std::vector<Job> jobs_;
+  std::vector<std::pair<Job, fib::Packet>>
+      punted_;  // they wait for the batch's end, as they may amend a table
 };
 
 // Gives the customer a Vrf with that config, or takes it away if there is no room. Its attachment and
