@@ -106,7 +106,7 @@ class StreamSet {
   absl::flat_hash_map<Ipv4Address, TokenBucket> handshakes_;
   security::Attempts attempts_;
   TokenBucket complaints_;
-  Buffer scratch_ = Buffer(64 << 10);
+  Buffer scratch_ = Buffer(256 << 10);  // a stream is read once in a round, so this bounds the pace of a copy
 };
 
 }  // namespace perch::runtime
