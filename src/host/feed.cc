@@ -76,6 +76,7 @@ Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
   if (checkpoint_due_at(awaited) <= now) journal_.checkpoints()->append(now, journal_.head());
   bool blocked = false;
   for (Subscriber& subscriber : subscribers_) {
+    if (is_sent_ahead(subscriber)) blocked |= !send_ahead(subscriber);
     if (subscriber.state != State::following) continue;
     follow_catch_up(now, subscriber);
     blocked |= !send_batches(subscriber);
@@ -114,26 +115,40 @@ Time Feed::checkpoint_due_at(Awaited awaited) const {
 }
 
 void Feed::answer(Time now, Subscriber& subscriber) {
-  const auto& [request, epoch, have, takes_changes] = subscriber.request;
+  const auto& [request, epoch, have, takes_changes, replayed] = subscriber.request;
   const CheckpointLog* log = journal_.checkpoints();
   const bool leads_on = have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have)
                                                            : journal_.leads_on_from(*have));
   if (!leads_on) return ask_to_copy(subscriber);
   subscriber.state = State::following;
   subscriber.sent = have->index;
-  subscriber.applied = have->index;
+  subscriber.applied = std::min(have->index, replayed.value_or(have->index));
   subscriber.joined_at = subscriber.progress_at = now;
   channels_.send(subscriber.stream, {customer_, Following{request, journal_.head().index}});
 }
 
 void Feed::ask_to_copy(Subscriber& subscriber) {
   subscriber.state = State::copying;
+  subscriber.sent = 0;
   subscriber.catch_up.reset();
   channels_.send(subscriber.stream,
                  {customer_, CopyFirst{subscriber.request.request, subscriber.is_other_build}});
 }
 
-// False if the stream is full.
+bool Feed::is_sent_ahead(const Subscriber& subscriber) const {
+  return is_border_ && subscriber.state == State::copying && !subscriber.is_other_build;
+}
+
+// These two return false if the stream is full.
+bool Feed::send_ahead(Subscriber& subscriber) {
+  subscriber.sent = std::max(subscriber.sent, journal_.first_index() - 1);
+  while (subscriber.sent < journal_.head().index) {
+    if (channels_.backlog(subscriber.stream) > kMaxBacklogBytes) return false;
+    send_next_batch(subscriber, /*behind=*/false);
+  }
+  return true;
+}
+
 bool Feed::send_batches(Subscriber& subscriber) {
   const CheckpointLog* log = journal_.checkpoints();
   const Position head = subscriber.is_other_build && log != nullptr ? log->head() : journal_.head();
@@ -193,10 +208,11 @@ void Feed::trim(Time now, Incarnation shadow) {
       now < spare_until_ || (shadow != Incarnation{} && status_of(shadow).progress != Progress::following);
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
+    if (is_sent_ahead(subscriber)) wanted_from = std::min(wanted_from, subscriber.sent + 1);
     spare |= subscriber.state != State::following;
-    is_copied |= subscriber.state == State::copying;
+    is_copied |= subscriber.state == State::copying && !is_sent_ahead(subscriber);
   }
-  // A border's snapshot begins its copy, however long that then takes.
+  // A border's snapshot begins its copy, however long that then takes, and checkpoints are not sent ahead.
   if (is_copied && is_border_) return;
   // A target that was catching up with the last owner is about to ask this one.
   const auto has_yet_to_ask = [this](Incarnation host) {
@@ -240,11 +256,13 @@ bool Feed::Subscriber::is_working(Time now) const {
 }
 
 // The sandbox counts no cost for segments and timers. A whole window of batches that have only those counts
-// as just close.
+// as just close. Those that were sent ahead and trimmed are taken to be like the rest.
 Cost Feed::lag_of(const Subscriber& subscriber) const {
   constexpr Cost kBatchCost = CatchUp::kClose / kWindowBatches;
   const uint64_t head = journal_.head().index;
-  return (head - subscriber.applied) * kBatchCost + journal_.cost_between(subscriber.applied + 1, head);
+  const uint64_t lag = head - subscriber.applied;
+  const uint64_t first = std::max(subscriber.applied + 1, journal_.first_index());
+  return lag * kBatchCost + (first <= head ? journal_.cost_between(first, head) * lag / (head + 1 - first) : 0);
 }
 
 bool Feed::is_crowded(Time now) const {

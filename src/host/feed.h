@@ -92,6 +92,8 @@ class Feed {
 
   void answer(Time now, Subscriber& subscriber);
   void ask_to_copy(Subscriber& subscriber);
+  [[nodiscard]] bool is_sent_ahead(const Subscriber& subscriber) const;
+  bool send_ahead(Subscriber& subscriber);
   bool send_batches(Subscriber& subscriber);
   bool send_next_batch(Subscriber& subscriber, bool behind);
   bool send_next_checkpoint(Subscriber& subscriber);

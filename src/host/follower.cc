@@ -50,7 +50,10 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner, bool
   stream_ = host_.channels.open(owner_, Lane::journal);
   request_ = host_.next_request();
   const auto have = holding_.journal().has_history() ? std::optional(received()) : std::nullopt;
-  host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have, /*takes_changes=*/true}});
+  const auto replayed =
+      is_replaying_what_came_ahead() ? std::optional(holding_.journal().head().index) : std::nullopt;
+  host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have, /*takes_changes=*/true, replayed}});
+  owes_applied_ = replayed.has_value();
   said_cramped_ = false;
   report_room(now);
   return ask_at_ = now + kAskAgain;
@@ -72,6 +75,8 @@ Time Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    far_head_ = 0;
                    least_lag_ = answer.head - holding_.journal().head().index;
                    download_.reset();
+                   ahead_.clear();
+                   if (owes_applied_) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
                  },
                  [&](const CopyFirst& answer) {
                    if (answers(answer.request)) start_download(now, answer.is_other_build);
@@ -81,6 +86,7 @@ Time Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                  },
                  [&](const Batch& batch) {
                    if (following) on_batch(now, batch);
+                   if (stream == stream_ && state_ == State::copying) keep_for_copy(now, batch);
                  },
                  [&](const Checkpoint& checkpoint) {
                    if (following) on_checkpoint(now, checkpoint);
@@ -126,6 +132,20 @@ void Follower::on_batch(Time now, const Batch& batch) {
   least_lag_ = std::min(least_lag_, lag);
 }
 
+// An owner that is asked again begins with the oldest batch that it has.
+void Follower::keep_for_copy(Time now, const Batch& batch) {
+  while (!ahead_.empty() && ahead_.back().position.index >= batch.position.index) ahead_.pop_back();
+  if (ahead_.empty() || ahead_.back().position != batch.previous || host_.room.is_full(now)) {
+    ahead_.clear();
+    ahead_from_ = batch.previous;
+  }
+  ahead_.push_back({.position = batch.position,
+                    .wanted_from = batch.wanted_from,
+                    .bytes = copy_of(batch.bytes),
+                    .is_quick = batch.is_quick,
+                    .came_ahead = true});
+}
+
 void Follower::store(Time now, const Batch& batch) {
   const Cost cost = ReplayBudget::cost_of(batch.cost, batch.bytes.size());
   if (stores_at_ != batch.revision || queue_.size() != stored_.batches + 1 ||
@@ -164,6 +184,7 @@ void Follower::on_checkpoint(Time now, const Checkpoint& checkpoint) {
 void Follower::start_download(Time now, bool is_other_build) {
   state_ = State::copying;
   if (download_) return;
+  ahead_.clear();
   downloads_from_other_build_ = is_other_build;
   // The preferred source spares the owner, but gets one try.
   const bool preferred =
@@ -196,7 +217,7 @@ std::optional<ownership::Marker> Follower::work(Time now) {
 // The next batch, and the quick ones behind it.
 void Follower::replay_run(Time now) {
   bool is_sound = replay_one(now);
-  while (!queue_.empty() && queue_.front().is_quick) is_sound = replay_one(now);
+  while (!queue_.empty() && queue_.front().is_quick && !queue_.front().came_ahead) is_sound = replay_one(now);
   if (!is_sound) return;
   host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
   mind_room(now);
@@ -251,6 +272,7 @@ bool Follower::replay_one(Time now) {
     return false;
   }
   if (batch.is_checkpoint) return true;
+  if (batch.came_ahead) bytes_copied_ += batch.bytes.size();
   host_.network.note_work(holding_.sandbox()->spent() - spent_before);
   holding_.append(now, batch.position, std::move(batch.bytes));
   holding_.journal().trim_below(batch.wanted_from);
@@ -275,7 +297,10 @@ void Follower::add_chunk(Time now) {
   }
   spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
   stop_storing();
-  queue_.clear();  // those led on from the old copy
+  for (; !ahead_.empty() && ahead_from_.index < built->position.index; ahead_.pop_front())
+    ahead_from_ = ahead_.front().position;
+  if (ahead_from_ != built->position) ahead_.clear();
+  queue_ = std::exchange(ahead_, {});  // in place of those that led on from the old copy
   holding_.replace(std::move(built->sandbox), built->position, downloads_from_other_build_);
   size_when_host_filled_.reset();  // the leader has planned for the copy as it is
   retry(now, kAtOnce);
@@ -284,9 +309,11 @@ void Follower::add_chunk(Time now) {
 void Follower::finish(Time now) {
   if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
   stop_storing();
+  if (is_replaying_what_came_ahead()) queue_.clear();  // it could take seconds, and none was acknowledged
   while (!queue_.empty()) replay_one(now);
   unsubscribe();
   download_.reset();
+  ahead_.clear();
   epoch_ = {};
   size_when_host_filled_.reset();
   is_out_of_room_ = false;

@@ -77,6 +77,7 @@ class Follower {
     bool is_quick = false;
     bool is_checkpoint = false;
     Time arrived_at{};
+    bool came_ahead = false;
   };
   // The front of the queue.
   struct Stored {
@@ -90,6 +91,8 @@ class Follower {
     return queue_.empty() ? holding_.journal().head() : queue_.back().position;
   }
   void on_batch(Time now, const Batch& batch);
+  void keep_for_copy(Time now, const Batch& batch);
+  [[nodiscard]] bool is_replaying_what_came_ahead() const { return !queue_.empty() && queue_.front().came_ahead; }
   void store(Time now, const Batch& batch);
   void on_checkpoint(Time now, const Checkpoint& checkpoint);
   void start_download(Time now, bool is_other_build);
@@ -112,6 +115,7 @@ class Follower {
   ownership::Process owner_;
   State state_ = State::idle;
   bool said_cramped_ = false;
+  bool owes_applied_ = false;  // as an owner heeds none before its answer
   bool has_other_builds_ = false;  // by the last batch
   bool downloads_from_other_build_ = false;
   std::optional<uint64_t> size_when_host_filled_;
@@ -130,6 +134,8 @@ class Follower {
   std::optional<ownership::Process> preferred_source_;
   Incarnation tried_source_{};
   std::unique_ptr<Download> download_;
+  std::list<Queued> ahead_;  // the batches that have come during the download
+  Position ahead_from_;      // where the first of them leads on from
   uint64_t bytes_copied_ = 0;
   uint64_t bytes_judged_ = 0;
   Time judge_source_at_ = kNever;

@@ -29,12 +29,14 @@ struct Follow {
   Epoch epoch{};  // the owner may hear of it after the follower does, and answers then
   std::optional<Position> have;
   bool takes_changes = false;  // release 0.2.1 sends whole borders without it
+  std::optional<uint64_t> replayed;  // how far, if what it has was sent ahead, and so may be much more
 };
 struct Following {
   Request request{};
   uint64_t head = 0;
 };
 // The journal does not lead on from what the follower has. The owner keeps its tail until it is asked again.
+// A border's copy is of the moment when it began, so its owner sends the batches *ahead* instead.
 struct CopyFirst {
   Request request{};
   bool is_other_build = false;  // so the copy must come from the owner itself

@@ -29,7 +29,7 @@ def churn(reflector, stop):
                 reflector.send(border, data)
 
 
-@pytest.mark.parametrize("memory_mb", [pytest.param(400, marks=pytest.mark.known_bug("VD1", "no new shadow")), 900])
+@pytest.mark.parametrize("memory_mb", [400, 900])
 def test_it_gets_another(world, memory_mb):
     with closing(BehindBorders(world, reflector=TableReflector, hosts=5, addresses=["100.64.0.1"],
                                node_settings=f"copy_mb_per_s: 1\nmemory_mb: {memory_mb}")) as net:
