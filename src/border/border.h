@@ -73,10 +73,11 @@ class Border {
   void note_answer_of(Ipv4Address asbr);
 
   // One slice of sweeping, reading and sending. It paces its own recovery.
-  void work(Time now, bgp::SegmentSink& out);
+  // For other builds it closes its indexes, and keeps them closed.
+  void work(Time now, bgp::SegmentSink& out, bool has_other_builds = false);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
     return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || next_to_tell_ ||
-           next_to_tell_of_asbrs_ || !scrap_.empty();
+           next_to_tell_of_asbrs_ || !scrap_.empty() || rib_.is_closing_indexes();
   }
 
   // These cover the sessions to the outside. A client's is its own customer's to report.
@@ -227,6 +228,7 @@ class Border {
   // border_work.cc
   void take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
   void look_ahead(Ipv4Address reader, Cost allowance, Addresses& foreseen) const;
+  void read_peers(PeerContext& context);
   void read_backlogged_client(PeerContext& context);
   void read(PeerContext& context, Peer& peer, Cost allowance);
   void write(PeerContext& context, Peer& peer, Cost allowance);

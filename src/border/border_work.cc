@@ -12,7 +12,7 @@ constexpr size_t kPacedPrefixes = 1024;
 
 }  // namespace
 
-void Border::work(Time now, bgp::SegmentSink& out) {
+void Border::work(Time now, bgp::SegmentSink& out, bool has_other_builds) {
   if (next_to_tell_of_asbrs_) {
     tell_clients_of_asbrs(now);
     return poll(now, out);
@@ -20,6 +20,14 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   PeerContext context = context_at(now);
   free_scrap();
   rib_.sweep(bgp::kPhaseCost);
+  rib_.read_routes(now, !has_other_builds, [&] { read_peers(context); });
+  conclude(now);
+  tell_clients_of_stale_routes(now);
+  take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
+  poll(now, out);
+}
+
+void Border::read_peers(PeerContext& context) {
   std::set<Ipv4Address> gone;
   bool is_asked_for_ages = false;
   Addresses foreseen;
@@ -30,12 +38,8 @@ void Border::work(Time now, bgp::SegmentSink& out) {
     if (peer.is_gone()) gone.insert(peer.address());
   });
   for (const Ipv4Address address : gone) forget_if_gone(context, address);
-  if (is_asked_for_ages) for_each_peer([&](const Peer& peer) { tell_ages(now, peer); });
+  if (is_asked_for_ages) for_each_peer([&](const Peer& peer) { tell_ages(context.now, peer); });
   read_backlogged_client(context);
-  conclude(now);
-  tell_clients_of_stale_routes(now);
-  take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
-  poll(now, out);
 }
 
 // The peers outside carry the routes of all the clients, so they get half of each phase among them.

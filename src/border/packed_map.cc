@@ -70,8 +70,8 @@ class Lengths {
  public:
   Lengths() = default;
   Lengths(size_t shared, size_t suffix, size_t value) {
-    if (shared < kShortShared && suffix - 1 < kShortSuffix && value < kShortValue) {
-      bytes_[size_++] = static_cast<uint8_t>((shared * kShortSuffix + suffix - 1) * kShortValue + value);
+    if (are_short(shared, suffix, value)) {
+      bytes_[size_++] = short_form(shared, suffix, value);
       return;
     }
     Writer out(bytes_);
@@ -80,6 +80,13 @@ class Lengths {
     out.u8(static_cast<uint8_t>(suffix));
     out.varint(value);
     size_ = out.size();
+  }
+
+  static bool are_short(size_t shared, size_t suffix, size_t value) {
+    return shared < kShortShared && suffix - 1 < kShortSuffix && value < kShortValue;
+  }
+  static uint8_t short_form(size_t shared, size_t suffix, size_t value) {
+    return static_cast<uint8_t>((shared * kShortSuffix + suffix - 1) * kShortValue + value);
   }
 
   [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).first(size_); }
@@ -165,6 +172,79 @@ Bytes first_key(Bytes run) {
   key_bytes = entry.shared + entry.suffix.size();
   return page.size() - at - in.remaining();
 }
+
+// Writes runs of entries that come in order. Stores have a fixed size, and the next overwrites the excess.
+class RunWriter {
+ public:
+  static constexpr size_t kMostEntryBytes = 32;  // with a run's header, and the rest of its last store
+
+  explicit RunWriter(uint8_t* room) : begin_(room), run_(room), at_(room + kRunHeaderBytes) {}
+
+  // Eight bytes can be read at `value`.
+  [[gnu::always_inline]] void add(uint64_t head, size_t key_bytes, const uint8_t* value, size_t value_bytes) {
+    if (at_ - run_ >= kFullRunBytes) {
+      finish();
+      run_ = std::exchange(at_, at_ + kRunHeaderBytes);
+      last_bytes_ = 0;
+    }
+    const size_t shared =
+        std::min({last_bytes_, key_bytes, static_cast<size_t>(std::countl_zero((last_ ^ head) | 1)) / 8});
+    const size_t suffix = key_bytes - shared;
+    if (Lengths::are_short(shared, suffix, value_bytes)) [[likely]] {
+      *at_++ = Lengths::short_form(shared, suffix, value_bytes);
+    } else {
+      at_ = std::ranges::copy(Lengths(shared, suffix, value_bytes).bytes(), at_).out;
+    }
+    store_be(at_, head << 8 * shared);
+    std::memcpy(at_ + suffix, value, sizeof(uint64_t));
+    at_ += suffix + value_bytes;
+    last_ = head;
+    last_bytes_ = key_bytes;
+  }
+  [[gnu::always_inline]] void add(const PackedMap::Short& entry) {
+    std::array<uint8_t, sizeof(uint64_t)> value{};
+    std::memcpy(value.data(), entry.padded_value.data(), entry.padded_value.size());
+    add(entry.head, entry.key_bytes, value.data(), entry.value_bytes);
+  }
+
+  // Copies the usual entries from `at` on as they are, while they are below `limit` and the run has room. The
+  // one before them has `head` and `key_bytes`, and was the last to be written. Returns where it stopped.
+  [[gnu::always_inline]] size_t copy_below(uint64_t limit, Bytes padded, size_t at, size_t end, uint64_t& head,
+                                           size_t& key_bytes) {
+    if (key_bytes == 0) return at;
+    const uint8_t* from = &padded[at];
+    const uint8_t* const stop = from + std::min<ptrdiff_t>(end - at, run_ + kFullRunBytes - at_);
+    while (from < stop && *from != kLongForm) {
+      const ShortForm& form = kShortForms[*from];
+      const uint64_t next =
+          (head & form.shared_mask) | (load_be<uint64_t>(from + 1) >> 8 * form.shared & form.suffix_mask);
+      if (next >= limit || form.shared + form.suffix > 8) break;
+      head = next;
+      key_bytes = form.shared + form.suffix;
+      const size_t size = form.entry_bytes;
+      std::memcpy(at_, from, 16);
+      at_ += size;
+      from += size;
+    }
+    last_ = head;
+    last_bytes_ = key_bytes;
+    return static_cast<size_t>(from - padded.data());
+  }
+
+  Bytes finish() {
+    store_be(run_, static_cast<uint16_t>(at_ - run_ - kRunHeaderBytes));
+    return {begin_, at_};
+  }
+
+ private:
+  static constexpr ptrdiff_t kFullRunBytes = kMaxRunBytes * 3 / 4;
+
+  uint8_t* begin_;
+  uint8_t* run_;
+  uint8_t* at_;
+  uint64_t last_ = 0;
+  size_t last_bytes_ = 0;
+};
 
 }  // namespace
 
@@ -327,8 +407,73 @@ void PackedMap::update(std::span<const Bytes> keys, absl::FunctionRef<Value(Byte
   }
 }
 
+void PackedMap::insert(std::span<const Short> entries) {
+  while (!entries.empty()) {
+    const size_t index = empty() ? 0 : find_page(ShortKey(entries.front()).bytes());
+    const bool is_last = index + 1 >= heads_.size();
+    size_t count = 1;
+    while (count < entries.size() && (is_last || entries[count].head < heads_[index + 1])) ++count;
+    if (!is_last && count < entries.size()) prefetch_bytes(page(index + 1));
+    if (index + 2 < heads_.size()) prefetch_object(*(*pages_)[index + 2].content.buffer);
+    // A few are put in sooner than a page is written.
+    if (count <= 2 || empty() || !merge_into(index, entries.first(count))) {
+      for (const Short& each : entries.first(count)) put(ShortKey(each).bytes(), each.value());
+    }
+    entries = entries.subspan(count);
+  }
+}
+
+// False, with no change, if the page has an entry that is not short.
+[[gnu::flatten]] bool PackedMap::merge_into(size_t index, std::span<const Short> entries) {
+  constexpr size_t kPaddingBytes = 16;
+  thread_local Buffer scratch;
+  const size_t size = page(index).size();
+  const size_t room = size + kPaddingBytes + (size + entries.size()) * RunWriter::kMostEntryBytes;
+  if (scratch.size() < room) scratch.resize(room);
+  std::copy_n(page(index).data(), size, scratch.data());
+  const Bytes padded = Bytes(scratch).first(size + kPaddingBytes);
+  const Bytes bytes = padded.first(size);
+  RunWriter out(&scratch[padded.size()]);
+  for (size_t run = 0; run < size; run = run_after(bytes, run)) {
+    uint64_t head = 0;
+    size_t key_bytes = 0;
+    for (size_t at = run + kRunHeaderBytes, end = run_after(bytes, run); at < end;) {
+      at = out.copy_below(entries.empty() ? UINT64_MAX : entries.front().head, padded, at, end, head, key_bytes);
+      if (at >= end) break;
+      const size_t value_bytes = padded[at] == kLongForm ? padded[at + 3] : kShortForms[padded[at]].value;
+      at += advance_head(head, key_bytes, padded, at);
+      if (key_bytes > sizeof(head) || value_bytes > Short::kMaxValueBytes || at > end) return false;
+      for (; !entries.empty() && entries.front().head <= head; entries = entries.subspan(1)) {
+        if (entries.front().head == head) return false;
+        out.add(entries.front());
+      }
+      out.add(head, key_bytes, &padded[at - value_bytes], value_bytes);
+    }
+  }
+  for (const Short& each : entries) out.add(each);
+  replace_page(index, out.finish());
+  return true;
+}
+
+// By as few as have room for the runs.
+void PackedMap::replace_page(size_t index, Bytes runs) {
+  for (size_t left = (runs.size() + kMaxPageBytes - 1) / kMaxPageBytes; !runs.empty(); --left, ++index) {
+    size_t size = 0;
+    while (size * left < runs.size()) size = run_after(runs, size);
+    fill(splice(index, 0, page(index).size(), size), runs.first(size));
+    heads_[index] = head_of(first_key(run_at(runs, 0)));
+    runs = runs.subspan(size);
+    if (runs.empty()) break;
+    const auto next = static_cast<ptrdiff_t>(index + 1);
+    pages_.edit().insert(pages_->begin() + next, {{std::make_shared<Buffer>()}});
+    heads_.insert(heads_.begin() + next, 0);
+  }
+}
+
 // Each loop takes one more step for all the keys.
 void PackedMap::Prefetch::run() {
+  for (const void* line : lines_) prefetch_line(line);
+  lines_.clear();
   size_t most = 0;
   for (const Search& each : searches_) most = std::max(most, each.count);
   for (; most > 1; most -= most / 2) {
@@ -451,6 +596,21 @@ bool PackedMap::visit(Bytes from, Visitor visitor) const {
     }
   }
   return true;
+}
+
+void PackedMap::visit_heads(uint64_t from, absl::FunctionRef<bool(uint64_t, size_t)> visitor) const {
+  const auto above = static_cast<size_t>(std::ranges::lower_bound(heads_, from) - heads_.begin());
+  for (size_t index = std::max<size_t>(above, 1) - 1; index < heads_.size(); ++index) {
+    const Bytes bytes = page(index);
+    for (size_t run = 0; run < bytes.size(); run = run_after(bytes, run)) {
+      uint64_t head = 0;
+      size_t key_bytes = 0;
+      for (size_t at = run + kRunHeaderBytes, end = run_after(bytes, run); at < end;) {
+        at += advance_head(head, key_bytes, bytes, at);
+        if (head >= from && !visitor(head, key_bytes)) return;
+      }
+    }
+  }
 }
 
 // The allocator rounds a page up by a tenth on average.

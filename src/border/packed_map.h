@@ -37,6 +37,39 @@ class PackedMap {
     return head;
   }
 
+  // An entry whose key is all in its head.
+  struct Short {
+    static constexpr size_t kMaxValueBytes = 6;
+
+    Short() = default;
+    Short(uint64_t key_head, size_t key_size, Bytes value)
+        : head(key_head),
+          key_bytes(static_cast<uint8_t>(key_size)),
+          value_bytes(static_cast<uint8_t>(value.size())) {
+      for (size_t i = 0; i < kMaxValueBytes; ++i) padded_value[i] = i < value.size() ? value[i] : 0;
+    }
+    [[nodiscard]] Bytes value() const { return Bytes(padded_value).first(value_bytes); }
+    [[nodiscard]] bool is_sound() const {
+      return key_bytes != 0 && key_bytes <= sizeof(head) && value_bytes <= kMaxValueBytes;
+    }
+
+    uint64_t head = 0;
+    std::array<uint8_t, kMaxValueBytes> padded_value{};
+    uint8_t key_bytes = 0;
+    uint8_t value_bytes = 0;
+  };
+
+  class ShortKey {
+   public:
+    explicit ShortKey(uint64_t head, size_t size) : size_(size) { store_be(bytes_.data(), head); }
+    explicit ShortKey(const Short& entry) : ShortKey(entry.head, entry.key_bytes) {}
+    [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).first(size_); }
+
+   private:
+    std::array<uint8_t, sizeof(uint64_t)> bytes_{};
+    size_t size_;
+  };
+
   // The pages of many keys, of any maps, which wait for memory together instead of one after another.
   class Prefetch {
    public:
@@ -44,6 +77,7 @@ class PackedMap {
     void add(const PackedMap& map, uint64_t head, bool whole = true) {
       if (!map.empty()) searches_.push_back({&map, head, map.heads_.data(), map.heads_.size(), whole});
     }
+    void add(const void* line) { lines_.push_back(line); }
     void run();
 
    private:
@@ -56,6 +90,7 @@ class PackedMap {
     };
 
     absl::InlinedVector<Search, 256> searches_;
+    absl::InlinedVector<const void*, 768> lines_;
   };
 
   // Valid until the next change.
@@ -69,9 +104,14 @@ class PackedMap {
     update(key, [&](Value /*old*/) { return value; });
   }
 
+  // They are in order, and none is in the map. Each page is written anew, once.
+  void insert(std::span<const Short> entries);
+
   // In order, from the first key that is not less than `from`, until the visitor returns false. Returns
   // whether it reached the end.
   bool visit(Bytes from, Visitor visitor) const;
+  // The same for the keys whose heads are not less than `from`.
+  void visit_heads(uint64_t from, absl::FunctionRef<bool(uint64_t head, size_t key_bytes)> visitor) const;
 
   [[nodiscard]] bool empty() const { return heads_.empty(); }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
@@ -107,6 +147,8 @@ class PackedMap {
   [[nodiscard]] Place locate(size_t page, Bytes key) const;
   void update_in(size_t page, Bytes key, const auto& edit);
   MutableBytes splice(size_t page, size_t from, size_t to, size_t size);
+  bool merge_into(size_t page, std::span<const Short> entries);
+  void replace_page(size_t page, Bytes runs);
   void split_run(const Place& place);
   void rebalance(size_t page, bool grows_at_end);
   void list_heads();

@@ -284,22 +284,19 @@ class RdTable::Edit {
   std::array<uint8_t, 10> one_number_;
 };
 
-void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes) {
+void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes, bool may_open_index) {
   absl::InlinedVector<Bytes, kMostPrefixesInARecord> keys;
   for (Reader in(prefixes); !in.empty();) {
     const Bytes prefix = take_packed(in);
     if (in.ok() && prefix.size() <= routing::kMostPackedBytes) keys.push_back(prefix);
   }
   Edit edit(*this, kind, path, changes);
-  index_.update(keys, [&](Bytes prefix, PackedMap::Value before) { return edit.change(prefix, before); });
+  index_.update(keys, may_open_index, [&](Bytes prefix, PackedMap::Value before) { return edit.change(prefix, before); });
   edit.commit();
 }
 
-void RdTable::prefetch_index(std::span<const uint64_t> prefixes, PackedMap::Prefetch& pages) const {
-  for (const uint64_t prefix : prefixes) pages.add(index_, prefix, prefix == prefixes.front());
-}
-
 void RdTable::prefetch_record(uint64_t prefix, PackedMap::Prefetch& pages) const {
+  if (index_.is_filling()) return pages.add(log_, UINT64_MAX);
   std::array<uint8_t, sizeof(prefix)> packed;
   store_be(packed.data(), prefix);
   Reader key(packed);

@@ -11,8 +11,8 @@
 // marking a million routes stale changes one flag. Most tables have few, but a hub may have one for each
 // spoke.
 
-#include "border/packed_map.h"
 #include "border/path.h"
+#include "border/prefix_index.h"
 #include "routing/packed_prefixes.h"
 
 namespace perch::border {
@@ -105,10 +105,17 @@ class RdTable {
   // Makes `path`, which may be null, the path of `kind.peer` for some packed prefixes, which must not lie in
   // this table. Lists the changes of the prefixes that had a best route. Their sources keep their kinds until
   // the next call.
-  void change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes);
+  void change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes,
+              bool may_open_index = false);
+  // See prefix_index.h.
+  [[nodiscard]] bool is_index_open() const { return index_.is_open(); }
+  [[nodiscard]] bool is_filling() const { return index_.is_filling(); }
+  void close_a_range() { index_.close_a_range(); }
   // What change() will read, in three steps. Each is worth taking for many tables before the next.
   void prefetch_sources() const { prefetch_between(sources_.data(), sources_.data() + !sources_.empty()); }
-  void prefetch_index(std::span<const uint64_t> prefixes, PackedMap::Prefetch& pages) const;
+  void prefetch_index(std::span<const uint64_t> prefixes, PackedMap::Prefetch& pages) const {
+    index_.prefetch(prefixes, pages);
+  }
   void prefetch_record(uint64_t prefix, PackedMap::Prefetch& pages) const;
   // For each source that has routes. Its peer and targets must stay.
   void edit_kinds(absl::FunctionRef<void(Source::Kind&)> edit);
@@ -151,7 +158,7 @@ class RdTable {
   void count_routes(const Source::Kind& kind, int64_t routes);
   void finish_loading();
 
-  PackedMap index_;  // from a packed prefix to the numbers of its records
+  PrefixIndex index_;  // from a packed prefix to the numbers of its records
   PackedMap log_;    // from a number to its record
   std::vector<Source> sources_;
   RecordNumber end_ = 0;

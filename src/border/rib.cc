@@ -11,6 +11,8 @@ using Action = Source::Action;
 
 constexpr Cost kRouteCost = 300;
 constexpr Cost kTableCost = 2000;  // to add or remove one
+constexpr Cost kRangeCost = 25 * kMicrosecond;  // to close one of an index
+constexpr Cost kClosingInASlice = 4 * kRangeCost;
 constexpr Cost kPathCost = 700;
 constexpr Cost kPathByteCost = 2;
 constexpr Cost kSourceCost = 10;
@@ -22,6 +24,8 @@ constexpr size_t kTargetsInASweepStep = 256;
 // With its entries in the sets that name it.
 constexpr uint64_t kTableBytes = 400;
 constexpr uint64_t kTargetBytes = 48;
+
+constexpr Duration kLongestPauseInATable = 1s;
 
 constexpr uint64_t kPeerBytes = 500;
 
@@ -346,10 +350,35 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
 void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Path* path, Bytes prefixes) {
   const RecordNumber old_end = table.routes.end();
   RdTable::BestChanges changes;
-  edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes); });
+  const bool was_open = table.routes.is_index_open();
+  edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes, reading_at_.has_value()); });
+  if (reading_at_ && table.routes.is_filling()) open_until_ = *reading_at_ + kLongestPauseInATable;
+  if (table.routes.is_index_open() != was_open) was_open ? open_indexes_.erase(key) : open_indexes_.insert(key);
   tell_subscribers(key, table, old_end, kind, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
             kRouteCost * changes.size();
+}
+
+void Rib::read_routes(Time now, bool may_open, absl::FunctionRef<void()> read) {
+  if (!may_open || now >= open_until_) {
+    open_until_ = {};
+    close_indexes(kClosingInASlice);
+  }
+  if (may_open) reading_at_ = now;
+  read();
+  reading_at_.reset();
+}
+
+void Rib::close_indexes(Cost allowance) {
+  for (const Cost began = spent_; !open_indexes_.empty() && spent_ - began < allowance; spent_ += kRangeCost) {
+    const TableKey key = open_indexes_.first_key();
+    Table* table = tables_.find(key);
+    if (table != nullptr) {
+      table->routes.close_a_range();
+      charge_targets(*table);
+    }
+    if (table == nullptr || !table->routes.is_index_open()) open_indexes_.erase(key);
+  }
 }
 
 // Whatever changes the number or the kind of a table's routes goes through here, which keeps the peers'

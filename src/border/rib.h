@@ -151,6 +151,12 @@ class Rib {
   [[nodiscard]] bool has_walks(Ipv4Address peer) const { return walks_.contains(peer); }
   void sweep(Cost allowance);
 
+  // Indexes take in whole tables faster while they are open (prefix_index.h), and may open during `read`.
+  // Once no table is coming, or without `may_open`, each call closes some.
+  void read_routes(Time now, bool may_open, absl::FunctionRef<void()> read);
+  [[nodiscard]] bool has_open_indexes() const { return !open_indexes_.empty(); }
+  [[nodiscard]] bool is_closing_indexes() const { return has_open_indexes() && open_until_ == Time{}; }
+
   // --- Routes out (rib_export.cc)
 
   void start_export(Ipv4Address peer, ExportRules rules);  // or go on under other rules
@@ -223,6 +229,7 @@ class Rib {
       Rib walked = *this;
       walked.advance_walks(kUnlimited);
       walked.release_held();
+      walked.close_indexes(kUnlimited);
       walked.common_fields(archive);
       archive.advisory(unused, watched_);
     }
@@ -231,7 +238,7 @@ class Rib {
   // --- Copies in slices (pour.h, rib_copy.cc)
 
   auto parts() {
-    return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_);
+    return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_, open_indexes_);
   }
 
   // Saves or loads a RIB that is only a slice of one, exactly as it is.
@@ -243,6 +250,8 @@ class Rib {
       archive(rib.walks_, rib.last_walker_, rib.narrowing_, rib.counts_, rib.imported_);
       rib.common_fields(archive);
       archive.advisory(rib.watched_);
+      archive(rib.open_indexes_);
+      archive.advisory(rib.open_until_);
     }
   };
 
@@ -351,6 +360,7 @@ class Rib {
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path, Bytes prefixes);
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path,
               std::span<const Prefix> prefixes);
+  void close_indexes(Cost allowance);
   void edit_routes(Table& table, absl::FunctionRef<void()> edit);
   void count_routes(const Tally& tally, int sign);
   void add_counts(Ipv4Address peer, const RouteCounts& more, int sign = 1);
@@ -417,11 +427,14 @@ class Rib {
   PagedSet<Ipv4Address> narrowing_;  // peers whose filters may pass targets that they no longer want
   PagedSet<TableKey> sweeps_;
   TableKey last_swept_;
+  PagedSet<TableKey> open_indexes_;
+  Time open_until_{};
   uint64_t memory_bytes_ = 0;
   uint64_t memory_limit_ = UINT64_MAX >> 8;
   uint64_t unimported_limit_ = 0;
   uint64_t routes_ = 0;
 
+  std::optional<Time> reading_at_;  // during read_routes(), if indexes may open
   RibNews news_;  // empty between inputs
   Cost spent_ = 0;
 };

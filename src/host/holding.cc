@@ -99,9 +99,16 @@ void Holding::end_upload(runtime::StreamId stream) {
   std::erase_if(uploads_, [stream](const Upload& upload) { return upload.stream() == stream; });
 }
 
+bool Holding::has_other_builds() const {
+  return journal_.checkpoints() != nullptr || std::ranges::any_of(uploads_, [this](const Upload& upload) {
+    return host_.channels.is_from_other_build(upload.stream());
+  });
+}
+
 // A chunk must match a position in the journal, so it waits until the sandbox's inputs are written there.
 Time Holding::upload_due_at() const {
   if (uploads_.empty() || sandbox_->has_journal()) return kNever;
+  if (!sandbox_->suits_other_builds() && has_other_builds()) return kNever;
   return std::ranges::min_element(uploads_, {}, &Upload::due_at)->due_at();
 }
 

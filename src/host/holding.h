@@ -32,6 +32,9 @@ class Holding {
   // The sandbox's present state was saved by another build.
   [[nodiscard]] bool is_from_other_build() const { return checkpoint_reader_ != nullptr; }
 
+  // Some host of another build is taking a copy, or follows.
+  [[nodiscard]] bool has_other_builds() const;
+
   // It still forwards, but nobody may resume from it or copy it.
   void mark_astray();
 

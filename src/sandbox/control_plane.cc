@@ -96,7 +96,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(input::Poll /*unused*/) { poll(); }
 
   void on(const input::Work& work) {
-    if (plane_.border_) return plane_.border_->work(now_, *this);
+    if (plane_.border_) return plane_.border_->work(now_, *this, work.has_other_builds);
     plane_.table_.set_feeds_by_attributes(work.feeds_by_attributes);
     speaker_.set_memory_in_use(uint64_t{work.memory_kb} << 10);
     speaker_.drop_old_connections();

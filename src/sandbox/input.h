@@ -29,6 +29,7 @@ struct Work {
   bool feeds_by_attributes = false;
   uint64_t rpki_digest = 0;  // of the data by which the owner has validated origins; zero if it had none
   Buffer verdicts;           // see sandbox/verdicts.h
+  bool has_other_builds = false;  // among the followers, or about to be
 };
 
 // A data packet needs a neighbour that nobody has asked for.

@@ -178,7 +178,7 @@ Time Sandbox::next_urgent_deadline() const {
   return state_->for_host(state_->control.next_urgent_deadline());
 }
 
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds) {
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds, bool has_other_builds) {
   take_queue(out);
   if (!has_work(backbone_allowance > 0)) return 0;
   // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
@@ -190,7 +190,8 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool r
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = room_for_feeds,
-                         .rpki_digest = state_->rpki_digest()};
+                         .rpki_digest = state_->rpki_digest(),
+.has_other_builds = has_other_builds};
   return state_->vrps() != nullptr ? state_->work_and_validate(now, work, out)
                                    : state_->journal_and_apply(now, work, out);
 }
@@ -199,6 +200,11 @@ bool Sandbox::has_work(bool with_backbone_allowance) const {
   if (state_->needs_vrps() && state_->rpki->is_loading) return false;
   if (state_->control.table().rpki_digest() != state_->rpki_digest()) return true;
   return state_->control.with_bgp([&](const auto& bgp) { return bgp.has_work(with_backbone_allowance); });
+}
+
+bool Sandbox::suits_other_builds() const {
+  const border::Border* border = state_->control.border();
+  return border == nullptr || !border->rib().has_open_indexes();
 }
 
 void Sandbox::use_rpki(const rpki::Snapshot& snapshot) {
