@@ -64,6 +64,29 @@ TEST(Feed, WaitsSoonerForAShadowWhoseBatchesTakeLong) {
 
 constexpr Incarnation kTarget{3};
 
+TEST(Feed, KeepsNoneOfABordersBatchesForALongCopyAndTakesNoneForAcknowledged) {
+  node::Wiretap network;
+  Channels channels(Incarnation{1}, network, [](runtime::StreamId) {});
+  Journal journal;
+  journal.reset({kEpoch, 1});
+  Feed feed(CustomerId{1}, journal, channels, /*is_border=*/true);
+  const runtime::StreamId stream = channels.open({.incarnation = kTarget}, Lane::journal);
+  feed.on_follow(stream, kTarget, {.epoch = kEpoch});
+  Time now{1h};
+  for (uint64_t index = 2; index <= 1001; ++index, now += 100ms) {
+    journal.append(now, {kEpoch, index}, Buffer(100));
+    feed.poll(now, kEpoch, {});
+  }
+  const auto is_batch = [](Bytes sent) { return std::holds_alternative<Batch>(load<Message>(sent)->body); };
+  EXPECT_EQ(std::ranges::count_if(network.messages, is_batch), 1000);
+  EXPECT_LT(journal.bytes(), 40 * 100);
+
+  feed.on_follow(stream, kTarget, {.epoch = kEpoch, .have = journal.head(), .replayed = 1});
+  feed.poll(now, kEpoch, {});
+  EXPECT_EQ(feed.status_of(kTarget).progress, Feed::Progress::following);
+  EXPECT_EQ(feed.status_of(kTarget).applied, 1);
+}
+
 // An owner with endless work, which writes a batch each millisecond or, while it waits, its least share of
 // that. The target of a move joins it three seconds behind.
 class FeedWithTarget : public testing::Test {
