@@ -59,6 +59,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-limit-for-each-pe](a-limit-for-each-pe.md) | A customer with partners gives each other PE the whole of `limits.routes`, and `limits.memory_mb` bounds their sum. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
+| [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages halve a copy. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
@@ -501,7 +502,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | SX8 | [A partner with many routes lost them all for another's smaller leak](bug-partner-pays-for-a-leak.md) | fixed |
 | SX8b | [A partner loses its routes if another has all but filled a shared service's memory](bug-partner-pays-for-memory.md) | open |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
-| VD1, VD2 | [A busy border on a host that is short of memory gets no new shadow](bug-busy-border-gets-no-shadow.md) | open |
+| VD1, VD2 | [A busy border on a host that is short of memory got no new shadow](bug-busy-border-gets-no-shadow.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
 | XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |

@@ -21,9 +21,19 @@ A quarter of the hosts' time is `PeWatch::follow()`, which walks all the PEs at 
 **UX4 itself was not reproduced.** Its customers were spokes that imported one route, so this is not its cause. The same 2,501 were patched by rack on nine nodes with the kernel's fast path and BIRD: 10,009 moves, and no reset.
 With a rack drained, each remaining node was then paused for 0.6 to 4 s. No step of any node took over 115 ms of CPU time. The far PE in a virtual machine, which the first run had, was missing.
 
-**Considered, not tried.** Probing a PE once a minute unless one of its prefixes has another path leaves 104,000 a second. Inside a site the borders know whose sessions are lost, so sandboxes could probe only those,
-as they do for other sites. That changes the rules of restarts, and needs their model first.
+**Fixed behind one pair of borders.** They [name the clients that are late or lost](../src/border/rules.md#the-roll-call), and a member probes only those. One VPN of 600 at rest for 40 s on four cores, one run each:
 
-**Until it is fixed.** Make a VPN of over a few hundred members in one site a hub and spokes, whose spokes do not import each other's routes.
+| | before | now |
+| --- | --- | --- |
+| hosts' CPU, s | 43.8 | 13.9 |
+| I/O nodes' CPU, s | 26.9 | 16.4 |
+| a route's delay at 99%, ms | 410 | 119 |
+| the largest host, MB | 503 | 512 |
 
-**Test.** `tests/forwarding/pe_watch_test.cc`: `LargeVpn.CostsNoMoreProbesThanASiteHasKeepalives`.
+Probing a PE once a minute unless one of its prefixes has another path would have left 104,000 a second for 2,500 members. The roll call has no model.
+
+**What is left.** With direct peering or several pairs, and between sites, each member still probes every other. Every member also holds a route to every other, so memory grows with the square in any case.
+
+**Until it is fixed.** With direct peering or several pairs, make a VPN of over a few hundred members in one site a hub and spokes, whose spokes do not import each other's routes.
+
+**Test.** `tests/forwarding/pe_watch_test.cc`: `LargeVpn.CostsNoMoreProbesThanASiteHasKeepalives`. The roll call has `tests/border/roll_call_test.cc`, and `VouchedVpn` beside that test.

@@ -30,10 +30,11 @@ enum class Notice : uint16_t {
   aged_rd,
   share_wanted,  // these two are between a site's borders again
   share_lent,
-  arriving,    // from a client that is leaving another pair; see border/border_arrivals.cc
-  passed_on,   // the answer
-  restarting,  // between a site's borders; it stands until it is withdrawn
-  lost_asbr,   // to a client; likewise
+  arriving,      // from a client that is leaving another pair; see border/border_arrivals.cc
+  passed_on,     // the answer
+  restarting,    // between a site's borders; it stands until it is withdrawn
+  lost_asbr,     // to a client; likewise
+  quiet_client,  // to a client: one of a list, which ends with the address zero; see bgp/vouching.h
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {
@@ -46,6 +47,10 @@ inline constexpr config::Asn kEndOfTarget = 0;
 
 // The longest hold time that a border offers to any peer.
 inline constexpr std::chrono::seconds kBordersLongestHold = 15s;
+
+// A border looks for quiet clients so often, and says what it has found at least so often.
+inline constexpr Duration kRollCallInterval = 1s;
+inline constexpr Duration kRollCallRepeat = 10s;
 
 struct Membership {
   uint8_t length = 0;  // in bits, of the two fields together

@@ -17,6 +17,7 @@
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
 #include "bgp/usage.h"
+#include "bgp/vouching.h"
 
 namespace perch::bgp {
 
@@ -45,6 +46,7 @@ struct PeerContext {
   std::optional<Ipv4Address> last_pe;   // whose routes were the last to be taken in
   Time dead_routes_since = kNever;      // set by a border; see Notice::dead_routes
   bool has_missed_dead_routes = false;  // they went before it had sent us its table
+  bool has_vouched = false;             // a border has, anew
 
   [[nodiscard]] Usage usage() const { return {table, budget}; }
 };
@@ -69,6 +71,7 @@ class Peer {
   void rebind(const PeerConfig& config) { config_ = config; }
   [[nodiscard]] routing::ImportRules import_rules(const PeerContext& context) const;
   [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
+  [[nodiscard]] const Vouching* vouching() const { return vouching_.get(); }
   [[nodiscard]] bool has_doubted_pes() const { return aged_pes_ && !aged_pes_->doubted().empty(); }
   [[nodiscard]] bool has_lost_asbr(Ipv4Address asbr) const {
     return std::ranges::count(lost_asbrs_, asbr) != 0 && session_.established() != nullptr;
@@ -167,6 +170,7 @@ class Peer {
             overstepped_, has_sent_table_, told_);
     archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
     archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, passed_on_at_, lost_asbrs_);
+    archive.advisory(vouching_.pointer());
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -222,7 +226,8 @@ class Peer {
   routing::PeerId id_ = routing::kNoPeer;
   Session session_;
   RestartHelper helper_;
-  Boxed<AgedPes> aged_pes_;  // once a border has named any
+  Boxed<Vouching> vouching_;  // once a border has vouched for any
+  Boxed<AgedPes> aged_pes_;   // once a border has named any
   PeerCounters counters_;
   RefusedRoutes refused_;  // in this session
   PublicRoutes public_routes_;

@@ -173,6 +173,11 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
     } else if (membership.target == notice(Notice::dead_routes, pe)) {
       context.dead_routes_since = std::min(context.dead_routes_since, now - pe.value * 1ms);
       context.has_missed_dead_routes |= awaits_end_of_rib();
+    } else if (membership.target == notice(Notice::quiet_client, pe)) {
+      // A border that has restarted does not know all the PEs whose stale routes we have.
+      if (helper_.has_stale_routes()) continue;
+      if (!vouching_) vouching_ = std::make_unique<Vouching>();
+      context.has_vouched |= vouching_->add(now, pe);
     } else if (membership.target == notice(Notice::passed_on, {})) {
       if (has_asked_to_pass_on_) passed_on_at_ = std::min(passed_on_at_, now);
     } else if (const auto aged = AgedPe::from(membership)) {

@@ -204,6 +204,19 @@ void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector
   review_backbone_imports(now);
 }
 
+std::optional<routing::VouchedPes> Speaker::vouched_pes(Time now) const {
+  routing::VouchedPes all{config_->outline().site.core.sandbox_addresses};
+  for (const Peer& peer : peers_) {
+    if (!peer.is_reflector() || peer.retired() || peer.received_routes(table_) == 0) continue;
+    const Vouching* word = peer.vouching();
+    if (word == nullptr || now >= word->until()) return std::nullopt;
+    std::ranges::set_union(std::exchange(all.but_for, {}), word->quiet, std::back_inserter(all.but_for));
+    all.heard_at = std::min(all.heard_at, word->heard_at());
+    all.until = std::min(all.until, word->until());
+  }
+  return all.until != kNever ? std::optional(all) : std::nullopt;
+}
+
 std::vector<Ipv4Address> Speaker::doubted_pes() const {
   std::vector<Ipv4Address> all;
   for (const Peer& peer : peers_) {

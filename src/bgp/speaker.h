@@ -18,6 +18,7 @@
 #include "bgp/monitor.h"
 #include "bgp/session_states.h"
 #include "bgp/told_peers.h"
+#include "routing/vouched_pes.h"
 
 namespace perch::bgp {
 
@@ -67,6 +68,9 @@ class Speaker {
   void set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector<RestartedPe> restarted = {});
   // See forwarding/doubted_pes.h. Both lists are in order.
   [[nodiscard]] bool has_doubted_pes() const { return has_doubted_pes_; }
+  // Nothing, unless every peer on the backbone that has sent routes vouches for them.
+  [[nodiscard]] std::optional<routing::VouchedPes> vouched_pes(Time now) const;
+  bool take_vouching_news() { return std::exchange(has_vouching_news_, false); }  // after work()
   [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
   void set_dark_pes(Time now, const std::vector<Ipv4Address>& dark);
   // In order: those that more borders have lost than some other ASBR. Routes by them take their backups.
@@ -237,6 +241,7 @@ class Speaker {
   Peers peers_;  // in order of key
   Refusals refusals_;
   Recovery recovery_;
+  bool has_vouching_news_ = false;
   std::vector<SilentPe> silent_pes_;
   std::vector<RestartedPe> restarted_pes_;
   bool has_doubted_pes_ = false;

@@ -99,6 +99,7 @@ void Speaker::read(PeerContext& context) {
   const auto waiting = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::has_input));
   if (waiting > 1) read_each(std::max<size_t>(kReadBudget / waiting, 1));
   if (!context.has_unowned_excess) read_each(kReadBudget);
+  has_vouching_news_ = context.has_vouched;
   if (context.dead_routes_since == kNever) return;
   for (Peer& peer : peers_) peer.note_dead_routes(context);
 }

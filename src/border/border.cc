@@ -163,6 +163,9 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
   refusals_.send(out);
   bgp::CircuitSink sink(site().core.vni, out);
   sibling_.poll(now, sink);
+  // A table's last route may have been the last of our work.
+  if (rib_.has_open_indexes() && !rib_.is_closing_indexes()) rib_.read_routes(now, /*may_open=*/true, [] {});
+  if (now >= roll_call_at()) call_roll(now);
   const Cost until = rib_.spent() + kPollCost;
   for (Cost cost = 0; next_timer() <= now && rib_.spent() + cost + sink.cost() < until;
        cost += kPolledPeerCost) {
@@ -185,7 +188,7 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
   return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
-                   refresh_reflectors_at_, ping_at_, next_timer()});
+                   refresh_reflectors_at_, ping_at_, roll_call_at(), next_timer()});
 }
 
 Time Border::next_timer() const {

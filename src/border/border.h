@@ -159,6 +159,17 @@ class Border {
     std::set<Ipv4Address> awaited;  // the peers outside that have yet to acknowledge the routes of those
   };
 
+  struct RollCall {
+    Time due_at{};
+    Time told_at{};
+    Ipv4Address next;
+    std::vector<Ipv4Address> found;                 // in this round
+    std::optional<std::vector<Ipv4Address>> quiet;  // in the last, unless it did not look or found too many
+    bool is_told = false;                           // to all listeners, in this round
+    bool has_listeners = false;
+    bool had_listeners = false;
+  };
+
   template <class Archive>
   void saved_fields(Archive& archive) {
     Time no_pause = kNever;  // unused; see paused_until_
@@ -169,6 +180,7 @@ class Border {
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
     archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, unanswered_pings_, ping_at_);
+    archive.advisory(roll_call_);
   }
 
   bool finish_loading(bool is_sound);
@@ -225,6 +237,10 @@ class Border {
   void review_stale_routes();
   void tell_clients_of_stale_routes(Time now);
 
+  // roll_call.cc
+  [[nodiscard]] Time roll_call_at() const;
+  void call_roll(Time now);
+
   // border_work.cc
   void take_turns(const Addresses& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
   void look_ahead(Ipv4Address reader, Cost allowance, Addresses& foreseen) const;
@@ -274,6 +290,7 @@ class Border {
   std::vector<Ipv4Address> lost_asbrs_;              // in order: those that are not in step, or ignore pings
   std::map<Ipv4Address, uint8_t> unanswered_pings_;  // of each ASBR that is up
   Time ping_at_ = kNever;
+  RollCall roll_call_;
   std::optional<Ipv4Address> next_to_tell_of_asbrs_;  // while some clients have yet to hear of a change
 
   // Derived from the above.

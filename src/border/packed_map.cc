@@ -209,8 +209,8 @@ class RunWriter {
 
   // Copies the usual entries from `at` on as they are, while they are below `limit` and the run has room. The
   // one before them has `head` and `key_bytes`, and was the last to be written. Returns where it stopped.
-  [[gnu::always_inline]] size_t copy_below(uint64_t limit, Bytes padded, size_t at, size_t end, uint64_t& head,
-                                           size_t& key_bytes) {
+  [[gnu::always_inline]] size_t copy_below(uint64_t limit, Bytes padded, size_t at, size_t end,
+                                           uint64_t& head, size_t& key_bytes) {
     if (key_bytes == 0) return at;
     const uint8_t* from = &padded[at];
     const uint8_t* const stop = from + std::min<ptrdiff_t>(end - at, run_ + kFullRunBytes - at_);
@@ -438,7 +438,8 @@ void PackedMap::insert(std::span<const Short> entries) {
     uint64_t head = 0;
     size_t key_bytes = 0;
     for (size_t at = run + kRunHeaderBytes, end = run_after(bytes, run); at < end;) {
-      at = out.copy_below(entries.empty() ? UINT64_MAX : entries.front().head, padded, at, end, head, key_bytes);
+      at = out.copy_below(entries.empty() ? UINT64_MAX : entries.front().head, padded, at, end, head,
+                          key_bytes);
       if (at >= end) break;
       const size_t value_bytes = padded[at] == kLongForm ? padded[at + 3] : kShortForms[padded[at]].value;
       at += advance_head(head, key_bytes, padded, at);

@@ -193,11 +193,9 @@ bool PrefixIndex::visit(Bytes from, PackedMap::Visitor visitor) const {
     }
     return true;
   };
-  return sorted_.visit(from,
-                       [&](Bytes key, Bytes value) {
-                         return visit_fresh_below(PackedMap::head_of(key)) && visitor(key, value);
-                       }) &&
-         visit_fresh_below(UINT64_MAX);
+  return sorted_.visit(from, [&](Bytes key, Bytes value) {
+    return visit_fresh_below(PackedMap::head_of(key)) && visitor(key, value);
+  }) && visit_fresh_below(UINT64_MAX);
 }
 
 SharedBytes PrefixIndex::Slot::save() const {
@@ -213,8 +211,11 @@ bool PrefixIndex::Slot::load(Bytes image) {
 }
 
 bool PrefixIndex::is_sound() const {
-  const auto are_closed = [](const Slot& a, const Slot& b) { return a.range.is_blank() && b.range.is_blank(); };
-  return starts_.size() == ranges_.size() && std::ranges::adjacent_find(ranges_, are_closed) == ranges_.end() &&
+  const auto are_closed = [](const Slot& a, const Slot& b) {
+    return a.range.is_blank() && b.range.is_blank();
+  };
+  return starts_.size() == ranges_.size() &&
+         std::ranges::adjacent_find(ranges_, are_closed) == ranges_.end() &&
          (ranges_.size() != 1 || !ranges_[0].range.is_blank());
 }
 

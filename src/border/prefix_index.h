@@ -54,7 +54,9 @@ class PrefixIndex {
     uint32_t keys = 0;         // in the pages too
     uint32_t gathered = 0;
 
-    [[nodiscard]] std::span<const PackedMap::Short> fresh() const { return {range->gathered.data(), gathered}; }
+    [[nodiscard]] std::span<const PackedMap::Short> fresh() const {
+      return {range->gathered.data(), gathered};
+    }
 
     // Only the same build reads it.
     template <class Archive>
@@ -77,7 +79,8 @@ class PrefixIndex {
   [[nodiscard]] bool is_sound() const;
 
   PackedMap sorted_;
-  std::vector<uint64_t> starts_;  // of the ranges, as heads. The first is zero, and no two in a row are closed.
+  std::vector<uint64_t>
+      starts_;  // of the ranges, as heads. The first is zero, and no two in a row are closed.
   std::vector<Slot> ranges_;
   uint32_t streak_ = 0;  // new prefixes in a row, less what has been spent on opening ranges
 };

@@ -284,14 +284,16 @@ class RdTable::Edit {
   std::array<uint8_t, 10> one_number_;
 };
 
-void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes, bool may_open_index) {
+void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes,
+                     bool may_open_index) {
   absl::InlinedVector<Bytes, kMostPrefixesInARecord> keys;
   for (Reader in(prefixes); !in.empty();) {
     const Bytes prefix = take_packed(in);
     if (in.ok() && prefix.size() <= routing::kMostPackedBytes) keys.push_back(prefix);
   }
   Edit edit(*this, kind, path, changes);
-  index_.update(keys, may_open_index, [&](Bytes prefix, PackedMap::Value before) { return edit.change(prefix, before); });
+  index_.update(keys, may_open_index,
+                [&](Bytes prefix, PackedMap::Value before) { return edit.change(prefix, before); });
   edit.commit();
 }
 

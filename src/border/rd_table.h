@@ -159,7 +159,7 @@ class RdTable {
   void finish_loading();
 
   PrefixIndex index_;  // from a packed prefix to the numbers of its records
-  PackedMap log_;    // from a number to its record
+  PackedMap log_;      // from a number to its record
   std::vector<Source> sources_;
   RecordNumber end_ = 0;
 

@@ -10,7 +10,7 @@ namespace {
 using Action = Source::Action;
 
 constexpr Cost kRouteCost = 300;
-constexpr Cost kTableCost = 2000;  // to add or remove one
+constexpr Cost kTableCost = 2000;               // to add or remove one
 constexpr Cost kRangeCost = 25 * kMicrosecond;  // to close one of an index
 constexpr Cost kClosingInASlice = 4 * kRangeCost;
 constexpr Cost kPathCost = 700;
@@ -353,7 +353,8 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
   const bool was_open = table.routes.is_index_open();
   edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes, reading_at_.has_value()); });
   if (reading_at_ && table.routes.is_filling()) open_until_ = *reading_at_ + kLongestPauseInATable;
-  if (table.routes.is_index_open() != was_open) was_open ? open_indexes_.erase(key) : open_indexes_.insert(key);
+  if (table.routes.is_index_open() != was_open)
+    was_open ? open_indexes_.erase(key) : open_indexes_.insert(key);
   tell_subscribers(key, table, old_end, kind, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
             kRouteCost * changes.size();
@@ -370,7 +371,8 @@ void Rib::read_routes(Time now, bool may_open, absl::FunctionRef<void()> read) {
 }
 
 void Rib::close_indexes(Cost allowance) {
-  for (const Cost began = spent_; !open_indexes_.empty() && spent_ - began < allowance; spent_ += kRangeCost) {
+  for (const Cost began = spent_; !open_indexes_.empty() && spent_ - began < allowance;
+       spent_ += kRangeCost) {
     const TableKey key = open_indexes_.first_key();
     Table* table = tables_.find(key);
     if (table != nullptr) {

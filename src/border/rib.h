@@ -187,6 +187,7 @@ class Rib {
   [[nodiscard]] bool has_updates(Ipv4Address peer) const {
     return !peers_.at(peer).to_send.empty() && !narrowing_.contains(peer);
   }
+  [[nodiscard]] size_t subscriptions(Ipv4Address peer) const { return peers_.at(peer).subscribed.size(); }
   // Null if the peer is sent nothing of that table.
   [[nodiscard]] const Filter* filter_of(Ipv4Address peer, TableKey key) const;
   // It has not yet been sent every table that it asked for.
@@ -238,7 +239,8 @@ class Rib {
   // --- Copies in slices (pour.h, rib_copy.cc)
 
   auto parts() {
-    return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_, open_indexes_);
+    return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_,
+                    open_indexes_);
   }
 
   // Saves or loads a RIB that is only a slice of one, exactly as it is.
@@ -435,7 +437,7 @@ class Rib {
   uint64_t routes_ = 0;
 
   std::optional<Time> reading_at_;  // during read_routes(), if indexes may open
-  RibNews news_;  // empty between inputs
+  RibNews news_;                    // empty between inputs
   Cost spent_ = 0;
 };
 

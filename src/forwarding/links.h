@@ -100,9 +100,11 @@ class Links {
   [[nodiscard]] std::optional<uint64_t> bfd_version() const;
 
   // When pes() has a deadline.
-  void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
-    pes_.poll(now, in_table, *interfaces_, neighbours_, out);
+  void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out,
+                 const std::optional<routing::VouchedPes>& vouched = {}) {
+    pes_.poll(now, in_table, *interfaces_, neighbours_, out, vouched);
   }
+  void probe_pes_soon() { pes_.poll_soon(); }
   void ping(Time now, Ipv4Address pe, wire::FrameSink& out) {
     ping_pe(now, pe, *interfaces_, neighbours_, out);
   }

@@ -96,12 +96,18 @@ void PeWatch::follow(Time now, const routing::RemotePes& in_table) {
 
 // If more are due than one poll takes, those that have missed a probe go first, and the rest take turns.
 void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
-                   Neighbours& neighbours, wire::FrameSink& out) {
+                   Neighbours& neighbours, wire::FrameSink& out,
+                   const std::optional<routing::VouchedPes>& vouched) {
   follow(now, in_table);
+  // One that has missed a probe must answer for itself: a border stops naming it when it drops its routes.
+  const auto is_vouched_for = [&](const Pe& pe) {
+    return vouched && pe.is_sandbox && pe.unanswered == 0 && vouched->contains(pe.address);
+  };
   polled_at_ = now;
   size_t sent = 0;
   const auto probe_if_due = [&](Pe& pe) {
-    if (sent == kMostProbesInAPoll || (pe.probed_at != Time{} && due_at(pe) > now)) return;
+    if (sent == kMostProbesInAPoll || is_vouched_for(pe) || (pe.probed_at != Time{} && due_at(pe) > now))
+      return;
     probe_pe(now, pe.address, wire::ProbeFor::routing, pe.unanswered, pe.is_sandbox && pe.unanswered > 0,
              interfaces, neighbours, out);
     pe.probed_at = now;
@@ -116,7 +122,13 @@ void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interface
     probe_if_due(pes_[next_probed_++]);
   }
   poll_at_ = kNever;
-  for (const Pe& pe : pes_) poll_at_ = std::min(poll_at_, due_at(pe));
+  for (Pe& pe : pes_) {
+    const bool is_vouched = is_vouched_for(pe);
+    poll_at_ = std::min(poll_at_, is_vouched ? vouched->until : due_at(pe));
+    if (!is_vouched) continue;
+    pe.heard_at = pe.was_heard ? std::max(pe.heard_at, vouched->heard_at) : vouched->heard_at;
+    pe.was_heard = true;
+  }
 }
 
 Time PeWatch::next_deadline(const routing::RemotePes& in_table) const {

@@ -9,6 +9,7 @@
 
 #include "forwarding/neighbours.h"
 #include "routing/table.h"
+#include "routing/vouched_pes.h"
 #include "wire/pe_probe.h"
 
 namespace perch::forwarding {
@@ -23,9 +24,11 @@ class PeWatch {
 
   void on_reply(Time now, Ipv4Address from, Bytes body = {});
 
-  // Sends the probes that are due, to the PEs of the table.
+  // Sends the probes that are due, to the PEs of the table that nobody vouches for.
   void poll(Time now, const routing::RemotePes& in_table, const Interfaces& interfaces,
-            Neighbours& neighbours, wire::FrameSink& out);
+            Neighbours& neighbours, wire::FrameSink& out,
+            const std::optional<routing::VouchedPes>& vouched = {});
+  void poll_soon() { poll_at_ = polled_at_; }
   [[nodiscard]] Time next_deadline(const routing::RemotePes& in_table) const;
 
   [[nodiscard]] bool watches(Ipv4Address address) const {

@@ -262,7 +262,8 @@ Cost Feed::lag_of(const Subscriber& subscriber) const {
   const uint64_t head = journal_.head().index;
   const uint64_t lag = head - subscriber.applied;
   const uint64_t first = std::max(subscriber.applied + 1, journal_.first_index());
-  return lag * kBatchCost + (first <= head ? journal_.cost_between(first, head) * lag / (head + 1 - first) : 0);
+  return lag * kBatchCost +
+         (first <= head ? journal_.cost_between(first, head) * lag / (head + 1 - first) : 0);
 }
 
 bool Feed::is_crowded(Time now) const {

@@ -76,7 +76,8 @@ Time Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    least_lag_ = answer.head - holding_.journal().head().index;
                    download_.reset();
                    ahead_.clear();
-                   if (owes_applied_) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+                   if (owes_applied_)
+                     host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
                  },
                  [&](const CopyFirst& answer) {
                    if (answers(answer.request)) start_download(now, answer.is_other_build);

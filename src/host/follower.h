@@ -92,7 +92,9 @@ class Follower {
   }
   void on_batch(Time now, const Batch& batch);
   void keep_for_copy(Time now, const Batch& batch);
-  [[nodiscard]] bool is_replaying_what_came_ahead() const { return !queue_.empty() && queue_.front().came_ahead; }
+  [[nodiscard]] bool is_replaying_what_came_ahead() const {
+    return !queue_.empty() && queue_.front().came_ahead;
+  }
   void store(Time now, const Batch& batch);
   void on_checkpoint(Time now, const Checkpoint& checkpoint);
   void start_download(Time now, bool is_other_build);
@@ -115,7 +117,7 @@ class Follower {
   ownership::Process owner_;
   State state_ = State::idle;
   bool said_cramped_ = false;
-  bool owes_applied_ = false;  // as an owner heeds none before its answer
+  bool owes_applied_ = false;      // as an owner heeds none before its answer
   bool has_other_builds_ = false;  // by the last batch
   bool downloads_from_other_build_ = false;
   std::optional<uint64_t> size_when_host_filled_;

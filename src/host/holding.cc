@@ -101,8 +101,8 @@ void Holding::end_upload(runtime::StreamId stream) {
 
 bool Holding::has_other_builds() const {
   return journal_.checkpoints() != nullptr || std::ranges::any_of(uploads_, [this](const Upload& upload) {
-    return host_.channels.is_from_other_build(upload.stream());
-  });
+           return host_.channels.is_from_other_build(upload.stream());
+         });
 }
 
 // A chunk must match a position in the journal, so it waits until the sandbox's inputs are written there.

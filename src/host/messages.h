@@ -28,7 +28,7 @@ struct Follow {
   Request request{};
   Epoch epoch{};  // the owner may hear of it after the follower does, and answers then
   std::optional<Position> have;
-  bool takes_changes = false;  // release 0.2.1 sends whole borders without it
+  bool takes_changes = false;        // release 0.2.1 sends whole borders without it
   std::optional<uint64_t> replayed;  // how far, if what it has was sent ahead, and so may be much more
 };
 struct Following {

@@ -282,7 +282,8 @@ uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
   holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
   const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
   const Cost spent_before = sandbox()->spent();
-  const uint32_t prefixes = holding_.sandbox()->work(now, allowance, outbox_.output(), room_for_feeds, holding_.has_other_builds());
+  const uint32_t prefixes =
+      holding_.sandbox()->work(now, allowance, outbox_.output(), room_for_feeds, holding_.has_other_builds());
   host_.network.note_work(sandbox()->spent() - spent_before);
   // A short one counts as whole, so that an owner which waits merges its changes.
   slice_took_ = std::max(host_.network.now() - now, kWholeSlice);

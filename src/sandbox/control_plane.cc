@@ -106,6 +106,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (validator_ == nullptr && work.rpki_digest != 0) plane_.table_.set_validator(&player);
     backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this);
     plane_.table_.set_validator(nullptr);
+    if (speaker_.take_vouching_news()) links_.probe_pes_soon();
   }
 
   void on(const input::Resolve& wanted) {
@@ -232,7 +233,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void poll() {
     repeat_last_words();
     if (const auto& in_table = plane_.table_.remote_pes(); links_.pes().next_deadline(in_table) <= now_) {
-      links_.probe_pes(now_, in_table, *this);
+      links_.probe_pes(now_, in_table, *this, speaker_.vouched_pes(now_));
       speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
     }
     if (links_.doubted_pes().next_deadline(speaker_.has_doubted_pes()) <= now_) {

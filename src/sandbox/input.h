@@ -27,8 +27,8 @@ struct Work {
   uint32_t backbone_allowance = 0;
   uint32_t memory_kb = 0;  // allocated, which differs from copy to copy, so the owner's figure counts for all
   bool feeds_by_attributes = false;
-  uint64_t rpki_digest = 0;  // of the data by which the owner has validated origins; zero if it had none
-  Buffer verdicts;           // see sandbox/verdicts.h
+  uint64_t rpki_digest = 0;       // of the data by which the owner has validated origins; zero if it had none
+  Buffer verdicts;                // see sandbox/verdicts.h
   bool has_other_builds = false;  // among the followers, or about to be
 };
 

@@ -178,7 +178,8 @@ Time Sandbox::next_urgent_deadline() const {
   return state_->for_host(state_->control.next_urgent_deadline());
 }
 
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds, bool has_other_builds) {
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds,
+                       bool has_other_builds) {
   take_queue(out);
   if (!has_work(backbone_allowance > 0)) return 0;
   // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
@@ -191,7 +192,7 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool r
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = room_for_feeds,
                          .rpki_digest = state_->rpki_digest(),
-.has_other_builds = has_other_builds};
+                         .has_other_builds = has_other_builds};
   return state_->vrps() != nullptr ? state_->work_and_validate(now, work, out)
                                    : state_->journal_and_apply(now, work, out);
 }

@@ -96,7 +96,8 @@ class Sandbox {
   // One slice of long work, of a few hundred microseconds as a rule and a few milliseconds at worst. While
   // the sandbox is recovering it sends the reflectors about `backbone_allowance` prefixes at most; it returns
   // how many it sent them. Without `room_for_feeds` it builds no index for a feed.
-  uint32_t work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds = true, bool has_other_builds = false);
+  uint32_t work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds = true,
+                bool has_other_builds = false);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
   // Whether they could read its state. Work with `has_other_builds` soon makes that so, and keeps it so.

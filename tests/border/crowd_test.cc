@@ -30,6 +30,37 @@ TEST(Crowd, AmongFiveThousandClientsARouteAndAMoveCostWhatTheyDoAmongTwo) {
   EXPECT_EQ(cost_among(5000), cost_among(2));
 }
 
+TEST(Crowd, AnIndexIsOpenOnlyWhileATableComes) {
+  Crowd crowd;
+  crowd.add(Crowd::client(0));
+  crowd.add(Crowd::client(1));
+  crowd.run_for(1ms, 1ms);
+  crowd.import(Crowd::client(1), target(1));
+  crowd.announce(Crowd::client(0), 0, {{target(1)}}, 1, 20'000);
+  crowd.run_for(500ms);
+  EXPECT_TRUE(crowd.border().rib().has_open_indexes());
+  crowd.run_for(5s);
+  EXPECT_FALSE(crowd.border().rib().has_open_indexes());
+  EXPECT_EQ(crowd.at(Crowd::client(1)).announced, 20'000);
+}
+
+TEST(Rib, ClosesItsIndexesForOtherBuildsThoughATableKeepsComing) {
+  Rib rib;
+  rib.add_peer(Crowd::client(0), /*is_client=*/true);
+  uint32_t routes = 0;
+  const auto read = [&] {
+    for (int count = 0; count < 500; ++count) {
+      const Prefix prefix{IpAddress::from(Ipv4Address{++routes * 2'654'435'761U << 8}), 24};
+      rib.announce(Crowd::client(0), {}, path_of({{target(1)}}), {&prefix, 1});
+    }
+  };
+  for (int slice = 0; slice < 100; ++slice) rib.read_routes(Time{1h}, /*may_open=*/true, read);
+  EXPECT_TRUE(rib.has_open_indexes());
+  for (int slice = 0; slice < 10; ++slice) rib.read_routes(Time{1h}, /*may_open=*/false, read);
+  EXPECT_FALSE(rib.has_open_indexes());
+  EXPECT_EQ(rib.routes(), routes);
+}
+
 TEST(Crowd, AClientWhoseWindowHasClosedDoesNotWaitForARoundOfAllTheOthers) {
   constexpr uint32_t kClients = 400;
   Crowd crowd;

@@ -70,6 +70,70 @@ TEST(LargeVpn, CostsNoMoreProbesThanASiteHasKeepalives) {
   EXPECT_LE(sent.take().size() * kMembers / 10, 25'000) << "probes a second";
 }
 
+class VouchedVpn : public testing::Test {
+ protected:
+  VouchedVpn() {
+    for (uint32_t n = 1; n < 2500; ++n) pes[Ipv4Address{ip("100.65.0.0").v4().value + n}] = kSandbox;
+    for (const char* gateway : {"100.64.0.1", "100.64.0.2"}) {
+      neighbours.on_arp(
+          now, interfaces.core(), kSwitch,
+          {wire::ArpOperation::reply, mac(1), ip(gateway).v4(), kOurMac, interfaces.core_address()}, sent);
+    }
+    sent.take();
+  }
+
+  void vouch(std::vector<Ipv4Address> but_for = {}) {
+    vouched = {Prefix::parse("100.65.0.0/16").value(), std::move(but_for), now - 7s, now + 30s};
+    watch.poll_soon();
+  }
+
+  // Returns how many frames it has sent. Nobody answers.
+  size_t run_for(Duration time) {
+    for (const Time end = now + time; now < end; now += 100ms) {
+      if (watch.next_deadline(pes) > now) continue;
+      watch.poll(now, pes, interfaces, neighbours, sent, now < vouched->until ? vouched : std::nullopt);
+    }
+    return sent.take().size();
+  }
+
+  const forwarding::Interfaces interfaces{std::make_shared<const config::Packed>(edge_config())};
+  forwarding::Neighbours neighbours{interfaces, 1};
+  routing::RemotePes pes;
+  std::optional<routing::VouchedPes> vouched;
+  forwarding::PeWatch watch;
+  Capture sent;
+  Time now{1h};
+};
+
+TEST_F(VouchedVpn, CostsNoProbesUntilTheWordRunsOut) {
+  vouch();
+  EXPECT_EQ(run_for(30s), 0);
+  EXPECT_GT(run_for(1s), 500);
+}
+
+TEST_F(VouchedVpn, AQuietPeFallsSilentAndStaysSoUntilItAnswers) {
+  const Ipv4Address dead = pes.rbegin()->first;
+  vouch();
+  const Time heard_at = vouched->heard_at;
+  run_for(5s);
+  vouch({dead});
+  run_for(5200ms);
+  ASSERT_EQ(watch.silent().size(), 1);
+  vouch();
+  run_for(5s);
+  ASSERT_EQ(watch.silent().size(), 1);
+  EXPECT_EQ(std::pair(watch.silent()[0].address, watch.silent()[0].since), std::pair(dead, heard_at));
+  watch.on_reply(now, dead);
+  EXPECT_EQ(run_for(10s), 0);
+}
+
+TEST_F(VouchedVpn, APeOfAnotherSiteIsProbedAsEver) {
+  pes[ip("203.0.113.8").v4()] = kSandbox;
+  vouch();
+  run_for(9s);
+  EXPECT_EQ(watch.silent().size(), 1);
+}
+
 TEST(RestartedPe, IsRememberedWithItsFirstAndLastFault) {
   const forwarding::Interfaces interfaces(std::make_shared<const config::Packed>(edge_config()));
   forwarding::Neighbours neighbours(interfaces, 1);

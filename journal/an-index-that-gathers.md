@@ -1,0 +1,51 @@
+# A border's index gathers new prefixes, and a host's heap has huge pages
+
+Topic: routes. While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages halve a copy.
+
+## The problem
+
+A route cost a border 2.5 µs in `full-site`, and 1.2 in [its benchmark](what-a-border-waits-for.md), where the index was half of it. Prefixes come in no order, so each waits for a page of its own, searches it, and moves half of it.
+In a drain, 39% of the time of a copy's target went to fresh pages.
+
+The question for a whole machine is what else a border's host does in the start, and where a border's move waits.
+
+## Options for the index
+
+| | |
+| --- | --- |
+| a hash table | 0.2.1 must be able to read the pages, and listings need the order. |
+| sorting each turn's prefixes | A turn has 128, and a full table 5,400 pages, so no two share one. |
+| buffers that are only a cache, and are emptied whenever the index is saved | Copies would then differ in their pages. Those decide `memory_bytes()`, and checkpoints name them by their hashes. Saving a full table would also be a step of 10 ms. |
+| **buffers that are part of the state** | Chosen. A follower replays them, and a copy carries them. A journalled flag closes them for other builds, whose copy waits for that. |
+
+## What each step gains
+
+`bench/border_bench.cc`, on a machine that was busy compiling. Times of equal builds differed by a quarter between cores, so the index's share of the profile is the better figure. It includes the benchmark's own peers.
+
+| | the index, % | a route, µs |
+| --- | --- | --- |
+| before | 48 | 1.29, 1.54 |
+| ranges that gather | 44 | 1.58 |
+| their lines are fetched together; a page is not copied byte by byte; entries that stay are not encoded again | 35 | 1.18, 1.25 |
+
+| | a copy of 360 MB: source; target, s |
+| --- | --- |
+| small pages | 0.55 to 0.66; 0.28 to 0.44 |
+| `MALLOC_CONF=thp:always` | 0.26 to 0.50; 0.18 to 0.28 |
+
+`perchd` does not use that setting. `khugepaged` would fill up each huge page of which a part is still in use, so a drained host would grow back. Instead a host advises huge pages for what it maps beyond 32 MB, and takes the advice back around whatever it returns.
+
+A stream was read once in a round, 64 kB at most, and written 256 kB at a time. So a border's copy took 7,000 of its target's rounds. It now reads 256 kB.
+
+## Wrong guesses
+
+- **That the first version would halve a route.** It gained nothing. A quarter of its merge was `std::ranges::copy`, which g++ 12 does byte by byte, and its three lines for each prefix waited for the page tables one after another.
+- **That a border with nothing to read has finished its tables.** Ranges were at first closed whenever it was idle. In a site it is idle for a moment again and again, and opening them anew cost more than the pages had. They now close a second after the last long run of new prefixes.
+- **That a keepalive is work.** It is not, so a quiet border never closed its ranges, and another build could never have copied it. A unit test found that.
+
+A table that two reflectors send at once gains nothing: each prefix that is there already closes its range.
+
+## Replay
+
+A shadow needs the index, the log, and the bytes in its send buffers. In the benchmark's profile, rendering its output is under a tenth, so to put that off until a promotion would gain little.
+Without an index it would be a third cheaper, but would need a second to build one when it is promoted. Neither was built: replay still costs 91% of the owner's work in the benchmark, and gains what the owner gains.
