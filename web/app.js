@@ -69,7 +69,7 @@ function searchText({ path, arguments: { site, search = "", prefix = "" } }) {
 const operatorsPage = (view, user) => html`
   <header class="top">${brand}
     <form data-action="search" role="search"><input name="search" type="search" aria-label="Search"
-      placeholder="Customer, node, circuit, VNI, AS, target or address; or a customer and a prefix" value="${searchText(view)}"></form>
+      placeholder="Name, circuit, number or address; or a customer and a prefix" value="${searchText(view)}"></form>
     <a href="#/customers">Customers</a>${account(user)}
   </header>
   <nav class="sites">${sites.map((site) => html`<a href="${url("site", site.name)}" class="${view.path[1] === site.name && "current"}">

@@ -84,7 +84,8 @@ def test_a_wave_that_was_timed_decides_the_next_and_an_overrun_is_reported(site:
 def test_a_drain_that_does_not_end_in_time_is_taken_back(
         perch_for: Any, controller: Any, tmp_path: Path, end: str, outcome: str) -> None:  # noqa: F811
     node = {"name": "io-0", "role": "io", "state": "up", "address": "127.0.0.2", "incarnation": "1"}
-    answer = {**node, "nodes": [node], "customers": [], "drains": [{"node": "io-0", "state": "draining"}], "deleted": True}
+    answer = {**node, "nodes": [node], "customers": [], "deleted": True,
+              "drains": [{"node": "io-0", "state": "draining"}]}
     heard: list[str] = []
     perch = perch_for(controller((200, answer), heard=heard))
     window = ["--until", "+3s", "--wave-time", "1s"] if end == "window" else []

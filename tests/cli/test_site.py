@@ -168,3 +168,11 @@ def test_a_node_that_is_reporting_cannot_be_fenced_or_forgotten(perch):
 def test_the_reflector_config_has_a_client_for_each_customer(perch):
     assert re.findall(r'description "(.*)"', perch("reflector-config", "bird").stdout) == [
         f"branch-{i}" for i in range(4)]
+
+
+def test_every_host_and_io_node_tells_of_its_cpu_time(perch):
+    deadline = time.monotonic() + 60
+    while not all("cpu_percent" in node for node in perch.json("nodes")["nodes"] if node["role"] != "controller"):
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+    assert not any("cpu_us" in node.get("counters", {}) for node in perch.json("nodes")["nodes"])

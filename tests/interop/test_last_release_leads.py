@@ -1,4 +1,7 @@
-"""What a controller of the last release makes of limited tokens, trials and reports. Give PERCH_UPGRADE_FROM its perchd."""
+"""What a controller of the last release makes of limited tokens, trials and reports.
+
+Give PERCH_UPGRADE_FROM its perchd.
+"""
 
 import os
 from pathlib import Path

@@ -69,7 +69,8 @@ def test_five_racks_are_patched_in_five_waves_through_the_loss_of_another(backbo
 def test_two_nights_with_a_trial_rack_a_window_that_ends_and_a_check_that_fails(backbone, machines):
     site, folder = backbone.site, backbone.world.folder
     racks = {node["name"]: node["rack"] for node in site.json("nodes")["nodes"]}
-    (folder / "check").write_text('#!/bin/sh\nperch --config site/admin.yaml --json nodes >"seen-$1"\ntest ! -e broken\n')
+    look = 'perch --config site/admin.yaml --json nodes >"seen-$1"'
+    (folder / "check").write_text(f"#!/bin/sh\n{look}\ntest ! -e broken\n")
     (folder / "check").chmod(0o755)
 
     def run(options, exits):
