@@ -81,7 +81,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 | [two-borders-copies](two-borders-copies.md) | A sandbox still infers which copy is older, under [numbered rules](../src/border/rules.md) that Spin checks. Following one border for each RD lost in the model. |
 | [what-a-border-waits-for](what-a-border-waits-for.md) | A border follows each pointer for many prefixes at once, which takes two fifths off a route and half off a change. Its pages keep their format, and replay is only a little cheaper than the owner's work. |
-| [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which is an open bug. |
+| [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which was a bug. |
 
 ## Packets and the machine
 
@@ -654,7 +654,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | fixed |
 | GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | fixed |
 | GK2 | [Behind a gate of 0.2.1, a silent owner cost 370 ms of packets once the hosts were upgraded](bug-earlier-gate-loses-packets-at-a-promotion.md) | fixed |
-| GK5 | [A table that moves into or out of the kernel has no last routes until it has been sent again](bug-reloading-table-has-no-last-routes.md) | open |
+| GK5 | [A table that moves into or out of the kernel has no last routes until it has been sent again](bug-reloading-table-has-no-last-routes.md) | fixed |
 | GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
 | GT5 | [Hosts that were heard again for a few seconds started the gate's 108 s afresh](bug-brief-return-prolongs-last-routes.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
@@ -681,7 +681,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
 | KN29a, KN29 | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | fixed |
-| KN40b | [An invalid route is accepted if its customer loses both hosts while the RPKI caches are down](bug-restart-forgets-rpki-data.md) | open |
+| KN40b | [An invalid route is accepted if its customer loses both hosts while the RPKI caches are down](bug-restart-forgets-rpki-data.md) | fixed |
 | KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | fixed |
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | fixed |
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
@@ -957,7 +957,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF2 | [Just after a recovery's restore, running customers were listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | fixed |
 | PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
 | PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | fixed |
-| PX1e | [The status does not name a core gateway that sessions and flows have gone around](bug-status-names-no-half-dead-gateway.md) | open |
+| PX1e | [The status does not name a core gateway that sessions and flows have gone around](bug-status-names-no-half-dead-gateway.md) | fixed |
 | PX2b | [A site was `healthy` while its sessions were reset every 9 s](bug-flapping-session-is-healthy.md) | fixed |
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](bug-earlier-tc-filter.md) | fixed |
 | PX8b | [An earlier tc filter that takes only some packets away from the fast path goes unseen](bug-filter-takes-some-switches-from-the-kernel.md) | open |
@@ -1030,7 +1030,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ZD5 | [An outage that ends while no controller leads is recorded as lasting until one does](bug-time-without-a-leader-counts-as-outage.md) | fixed |
 | ZD6 | [A billing counter falls unmarked when a stalled gate takes over from a successor that died with the owner](bug-counter-falls-with-no-mark.md) | fixed |
 | ZD7 | [An outage in which gate and owner both fell silent and both came back was recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | fixed |
-| ZD7b | [If a gate is cut off while its owner stalls, and both come back, no outage is on record](bug-unheard-gate-leaves-no-outage.md) | open |
+| ZD7b | [If a gate is cut off while its owner stalls, and both come back, no outage is on record](bug-unheard-gate-leaves-no-outage.md) | fixed |
 | ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | fixed |
 
 ### A drain or patch does not finish, or disturbs a customer
@@ -1047,7 +1047,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C11 | [A patch stopped at a host that was alone on one of two machines](bug-patch-rehearses-a-plain-drain.md) | fixed |
 | C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
 | C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
-| DL3c | [In a joined site, a lost customer stops the patch back to 0.2.1 for two minutes](bug-lost-customer-holds-up-the-way-back.md) | open |
+| DL3c | [In a joined site, a lost customer stops the patch back to 0.2.1 for two minutes](bug-lost-customer-holds-up-the-way-back.md) | fixed |
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
 | G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |

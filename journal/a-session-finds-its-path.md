@@ -54,4 +54,4 @@ That probe is plain ICMP, since a gate of 0.2.1 would count a tunnelled one as a
 
 ## What it costs
 
-In a site with several gateways, each sandbox sends each of them one more packet every 9 s. Nothing in the status names a gateway that sessions have gone around.
+In a site with several gateways, each sandbox sends each of them one more packet every 9 s. [The status names](bug-status-names-no-half-dead-gateway.md) a gateway that has been gone around.

@@ -10,6 +10,10 @@ Bug KN22. Open. Effect: routing.
 
 **Considered, not tried.** Refusing a hand-written RD unless it is marked as unique, which only moves the duty. Always advertising under `ADDRESS:0`, which would fix it and break every numbering plan. So it is no limit.
 
+**What any fix must give up.** Take two backbones. In one, a stranger has the RD and the better route to a prefix. In the other, nobody else has the RD. A reflector that filters by target sends the sandbox the same in both: never the stranger's route,
+and never its own. So a design that advertises only the configured RD acts alike in both, and is hidden in the first. One that adds a second RD is not hidden, but still hides the stranger whenever its own route is the better ([ZA3](bug-other-sites-customer-hides-another-pe.md)).
+So no design is right that sends such a reflector an RD which it cannot know to be unique. What is left is to refuse or to ignore every RD that does not hold the sandbox's address.
+
 **Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
 
 **Test.** `tests/interop/test_other_pe_with_the_same_rd.py`. No fix has been tried.

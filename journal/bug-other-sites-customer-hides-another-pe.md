@@ -10,6 +10,8 @@ Bug ZA3. Open. Effect: routing.
 
 **Considered, not tried.** Refusing a hand-written RD unless it is marked as unique, which only moves the duty. Always advertising under `ADDRESS:0`, which would fix it and break every numbering plan. So it is no limit.
 
+A notice from border to border to client would mend the joined site. It would not mend an `external` VPN, whose route wins at the operator's reflector: [nothing tells Perch of that](bug-other-pe-with-the-same-rd.md).
+
 **Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
 
 **Test.** `tests/interop/test_other_sites_customer_hides_another_pe.py`. No fix has been tried.

@@ -10,6 +10,9 @@ Bug SX8b. Open. Effect: outage.
 
 **Considered, not tried.** Refusing only the routes that do not fit. The memory would stay full, and the service's own routers would be closed for their next route.
 
+Shedding the PE that is furthest over an equal share would spare a small partner, but not the bank, which has two thirds. The test's inputs are also those of a large leak that grows beside a small partner.
+So only a share for each partner in the config can say who is at fault, and only refusing new routes can spare the bank its old ones. Neither was built.
+
 **Until it is fixed.** Give a shared service a `limits.routes` so low that its partners' routes fit its `limits.memory_mb` even if one of them has that many.
 
 **Test.** `CostsNoPartnerItsRoutesIfALeakStopsJustShortOfIt` in `tests/bgp/shed_pes_test.cc`.

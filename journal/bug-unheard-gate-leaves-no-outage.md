@@ -1,6 +1,6 @@
 # If a gate is cut off while its owner stalls, and both come back, no outage is on record
 
-Bug ZD7b. Open. Effect: status.
+Bug ZD7b. Fixed. Effect: status.
 
 **Found by** the author of the fix of [ZD7](bug-common-stall-leaves-no-incident.md).
 
@@ -8,8 +8,6 @@ Bug ZD7b. Open. Effect: status.
 
 **Cause.** A gate measures the time for which it did not run. It does not measure the time for which it ran with neither a lease nor an owner, and the leader cannot tell that from a partition beyond which the two served.
 
-**Tried.** Nothing. The gate knows when each lease ended, and could report that as it does a stall.
-
-**Until it is fixed.** `perch incidents` lists the customer as down while the silence lasts. Afterwards, `perch events` has the silent nodes and any lost sessions.
+**Fix.** The gate measures that time for each customer, from when it has no lease and takes the owner for down, and reports it as it does a stall. The leader records it on the same terms: only if that node is still the gate.
 
 **Test.** `tests/sim/incidents_test.cc`, `AGateThatRunsUnheardWhileItsOwnerStallsIsAnOutage`.

@@ -21,8 +21,7 @@ During a handover it keeps to the path that it had, so frames are still held for
 | **Go on behind the block** | Records name each other by offset, so anonymous memory behind the kernel's block serves as it is. The customer leaves the kernel before its first such record is written, and no entry is lost. |
 
 The part that stays in the block is of no use there, and each such table would keep half of what was free. So once it is complete, and its owner is heard and has no last routes
-to sweep, it is dropped and sent again, wholly into user space. It returns in the same way when three times its size, and a quarter of the block, are free. The owner forwards meanwhile.
-A copy made by the gate itself would spare that moment without a table, but the stream's group ids would have to survive it. That was not built.
+to sweep, it is sent again, wholly into user space, and swapped in. It returns in the same way when three times its size, and a quarter of the block, are free. At first it was [dropped beforehand](bug-reloading-table-has-no-last-routes.md).
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Two admitted behaviours that are no wrong answers
 
-Topic: routes. A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which is an open bug.
+Topic: routes. A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. The right answer is not in Perch's input, unless the site has had RPKI data and lost it, which was a bug.
 
 **An invalid route is accepted as `unverified` when a host has no RPKI data.** Take two histories in which the caches are out of reach and a router announces the same new route. In one a ROA allows it, and in the other one forbids it.
 The host has the same input in both, so any design accepts both or filters both, and is wrong in one. Perch claims nothing that is false: the route is shown as `unverified`, and the status has `no_rpki_data`.

@@ -14,7 +14,7 @@ const TONES = {
             "evpn_session_down", "evpn_mac_conflict",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "tables_full", "sessions_down", "routes_refused", "shared_rack",
             "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes",
-            "asbr_unfit", "bgp_failed", "disabled", "backbone_flapping", "router_flapping", "tunnel_refused", "left_drained", "fast_path_lost", "untested",
+            "asbr_unfit", "bgp_failed", "disabled", "backbone_flapping", "router_flapping", "tunnel_refused", "gateway_failing", "left_drained", "fast_path_lost", "untested",
             "window_ended", "told_to_stop", "token_expiring"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
         "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm",

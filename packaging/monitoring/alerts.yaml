@@ -153,6 +153,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} customers have a session to a router that is reset again and again"}
+      - alert: PerchGatewayFailing
+        expr: max by (site) (perch_sandboxes_avoiding_a_gateway) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers or borders go around a gateway of the core"}
       - alert: PerchTunnelsRefused
         expr: max by (site) (max_over_time(perch_customers_with_refused_tunnels[1m])) > 0
         for: 2m

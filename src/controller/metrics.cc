@@ -92,6 +92,10 @@ void measure_sessions(const Cell& cell, const WellCustomers& well, Metrics& metr
   metrics.add({"customers_with_refused_tunnels", "Customers whose packets to some PE draw ICMP unreachable."},
               customers["tunnel_refused"].size());
   customers.erase("tunnel_refused");
+  metrics.add(
+      {"sandboxes_avoiding_a_gateway", "Customers and borders that find a gateway of the core failing."},
+      customers["gateway_failing"].size());
+  customers.erase("gateway_failing");
   const auto flaps = [](const SessionFault& fault) { return fault.kind == "backbone_flapping"; };
   const auto borders = static_cast<size_t>(std::ranges::count_if(find_border_faults(cell), flaps));
   for (const std::string_view kind : {"backbone_flapping", "router_flapping"}) {

@@ -179,7 +179,7 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   limit_memory(config, settings);
   settings.resident_bytes = runtime::resident_bytes;
   settings.cpu_time = runtime::thread_cpu_time;
-  settings.rpki = make_rpki_source();
+  settings.rpki = make_rpki_source(config.data_dir / "rpki", /*writes=*/config.solo_for == CustomerId{});
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();
   if (settings.previous_crash)

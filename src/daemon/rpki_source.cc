@@ -8,7 +8,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include "rpki/client.h"
+#include "daemon/rpki_file.h"
 #include "runtime/tcp_socket.h"
 
 namespace perch::daemon {
@@ -76,12 +76,15 @@ void log_change(const rpki::Snapshot& before, const rpki::Snapshot& after, std::
   if (after.problem != before.problem && !after.problem.empty())
     spdlog::warn("event=rpki_caches_lost cause={:?}", after.problem);
   if (before.vrps && !after.vrps) spdlog::warn("event=rpki_data_dropped");
-  if (cache && after.vrps && after.problem.empty() && (!before.vrps || !before.problem.empty()))
+  if (cache && after.vrps && !after.is_loading && after.problem.empty() &&
+      (!before.vrps || before.is_loading || !before.problem.empty()))
     spdlog::info("event=rpki_loaded cache={} vrps={}", *cache, after.vrps->size());
 }
 
 class ThreadedSource final : public rpki::Source {
  public:
+  ThreadedSource(std::filesystem::path file, bool writes) : file_(std::move(file)), writes_(writes) {}
+
   // The host must know at once that data is on its way, or it would take in routes without.
   void set_caches(const std::vector<Endpoint>& caches) override {
     const std::scoped_lock lock(mutex_);
@@ -105,6 +108,9 @@ class ThreadedSource final : public rpki::Source {
   void run(const std::stop_token& stop) {
     rpki::Client client;
     Connection connection(client);
+    const std::vector<Endpoint> first_caches = wanted_caches();
+    client.set_caches(clock_now(), first_caches);
+    file_.load(clock_now(), first_caches, client);
     while (!stop.stop_requested()) {
       const std::vector<Endpoint> caches = wanted_caches();
       client.set_caches(clock_now(), caches);
@@ -114,6 +120,7 @@ class ThreadedSource final : public rpki::Source {
       client.poll(clock_now());
       connection.follow_client();
       publish(client, caches);
+      if (writes_) file_.follow(clock_now(), caches, client);
     }
   }
 
@@ -131,6 +138,8 @@ class ThreadedSource final : public rpki::Source {
     log_change(before, client.snapshot(), client.cache());
   }
 
+  RpkiFile file_;
+  bool writes_;
   mutable std::mutex mutex_;
   std::vector<Endpoint> caches_;
   rpki::Snapshot published_;
@@ -140,6 +149,8 @@ class ThreadedSource final : public rpki::Source {
 
 }  // namespace
 
-std::shared_ptr<rpki::Source> make_rpki_source() { return std::make_shared<ThreadedSource>(); }
+std::shared_ptr<rpki::Source> make_rpki_source(const std::filesystem::path& file, bool writes) {
+  return std::make_shared<ThreadedSource>(file, writes);
+}
 
 }  // namespace perch::daemon

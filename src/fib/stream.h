@@ -97,6 +97,7 @@ struct Ack {
   uint64_t applied = 0;
   uint32_t waiting = 0;  // a bit for each of the chunks after that one, if it has arrived
   std::optional<NeighbourPage> page;
+  bool wants_whole = false;  // in a new stream, while it goes on by the table that it has
 };
 static_assert(kWindowChunks <= 8 * sizeof(Ack::waiting));
 

@@ -44,12 +44,13 @@ bool Vrf::configure(const config::Router& config) {
 // block.
 bool Vrf::make_room(size_t size, bool is_limited) {
   Arena& overflow = fib_.overflow_;
-  if (!has_overflowed_) {
+  if (!has_overflowed_ || (is_returning_ && next_table_)) {
     const size_t for_circuits = overflow.size() != 0 && is_limited ? fib_.arena_.size() / 16 : 0;
     if ((!is_limited || bytes() < fib_.arena_.unused()) && fib_.has_room_to_add(size + for_circuits))
       return true;
     if (overflow.size() == 0) return false;
     has_overflowed_ = true;
+    is_returning_ = false;
     publish_stages();
     for (Table* table : {table_.get(), next_table_.get()}) {
       if (table != nullptr) table->overflow_into(overflow);
@@ -66,12 +67,6 @@ bool Vrf::is_misplaced() const {
          (table_->overflow_bytes() != table_->bytes() || would_fit_block());
 }
 
-void Vrf::clear_for_other_place() {
-  const bool fits = would_fit_block();
-  clear();
-  has_overflowed_ = !fits;
-}
-
 void Vrf::refresh() {
   for (Table* table : {table_.get(), next_table_.get()}) {
     if (table == nullptr) continue;
@@ -84,7 +79,9 @@ void Vrf::begin_table() {
   fib_.discard(std::move(next_table_));
   if (!make_room(Table::kMaxEntryBytes, /*is_limited=*/false)) return clear();  // so apply() will fail
   next_table_ = std::make_unique<Table>(fib_.arena_, fib_.route_cache_, circuits_);
-  if (has_overflowed_) next_table_->overflow_into(fib_.overflow_);
+  is_returning_ =
+      has_overflowed_ && table_ && would_fit_block() && fib_.has_room_to_add(Table::kMaxEntryBytes);
+  if (has_overflowed_ && !is_returning_) next_table_->overflow_into(fib_.overflow_);
   next_table_->refresh();
 }
 
@@ -93,6 +90,7 @@ void Vrf::commit_table() {
   fib_.route_cache_.stop(circuits_.vrf());
   next_table_->install(record_.table, table_.get());
   fib_.discard(std::exchange(table_, std::move(next_table_)));
+  if (is_returning_) has_overflowed_ = false;
   publish_stages();
 }
 

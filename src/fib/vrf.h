@@ -52,9 +52,8 @@ class Vrf {
   // Tables that outgrow the kernel's block go on in the Fib's overflow, and only user space forwards by them.
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
   // Such a table still has a part in the block, which is of no use there, or it would now fit with ease.
+  // The table that replaces it begins where it belongs.
   [[nodiscard]] bool is_misplaced() const;
-  // As clear(), and the next table begins where that one belongs.
-  void clear_for_other_place();
 
   // --- Whether it is used
 
@@ -128,6 +127,7 @@ class Vrf {
   bool is_usable_ = false;
   bool allows_kernel_ = false;
   bool has_overflowed_ = false;
+  bool is_returning_ = false;  // the next table is all in the block, though the present one is not
   std::optional<Time> takeover_began_at_;
 };
 

@@ -146,6 +146,7 @@ void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, L
 void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                       wire::FrameSink& out, LinkListener& listener) {
   if (packet.protocol == wire::Protocol::tcp) {
+    if (in.core && packet.source == packet.destination) return gateways_.on_returned(packet);
     listener.on_segment(interfaces_->session_circuit(in, packet), packet);
   } else if (const auto probe = in.core ? wire::probe_in_tunnel(packet) : std::nullopt) {
     on_probe_reply(now, *probe, listener);
@@ -287,7 +288,7 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
   if (!started_) return;
   if (is_bfd_at_gate_ && neighbours_.next_deadline() <= now) confirm_bfd_peers(now);
   neighbours_.poll(now, out, [&](const routing::Adjacency& each) { return listener.is_bgp_next_hop(each); });
-  gateways_.poll(now, *interfaces_, neighbours_, out);
+  gateways_.poll(now, *interfaces_, neighbours_, out, [&] { return has_detour(listener); });
   if (bfd_at_ <= now) poll_bfd(now, out, listener);
   advertiser_.poll(now, *interfaces_, out, random_);
 }
@@ -427,6 +428,17 @@ void Links::doubt_gateway(Time now, Ipv4Address gateway) {
 bool Links::relies_on_gateway(Ipv4Address gateway) const {
   const Neighbour* known = neighbours_.find(interfaces_->core(), IpAddress::from(gateway));
   return known != nullptr && known->configured && neighbours_.is_working_gateway(*known);
+}
+
+bool Links::has_detour(const LinkView& above) const {
+  const config::Router& router = interfaces_->config().outline();
+  std::vector<Ipv4Address> peers = router.site.reflectors_and_borders();
+  if (router.border()) {
+    for (const config::BorderPeer& peer : router.site.borders->peers) peers.push_back(peer.address);
+  }
+  return std::ranges::any_of(peers, [&](Ipv4Address peer) {
+    return above.bgp_with({interfaces_->core().vni, IpAddress::from(peer)}).detours != 0;
+  });
 }
 
 bool Links::lacks_gateway() const {

@@ -142,6 +142,7 @@ class Links {
   [[nodiscard]] size_t ways_to_peer(const Interface& on, const IpAddress& peer) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
+  [[nodiscard]] std::vector<Ipv4Address> failing_gateways() const { return gateways_.failing(); }
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
   [[nodiscard]] size_t memory_bytes() const;  // roughly, and in constant time
 
@@ -186,6 +187,7 @@ class Links {
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                  wire::FrameSink& out, LinkListener& listener);
+  [[nodiscard]] bool has_detour(const LinkView& above) const;
   void on_probe_reply(Time now, const wire::IpPacket& packet, LinkListener& listener);
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
   void on_bfd_packet(Time now, BfdPeer& peer, const wire::BfdPacket& packet, LinkListener& listener);

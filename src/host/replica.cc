@@ -38,6 +38,7 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
 void add_faults(Time now, const sandbox::Sandbox& sandbox, proto::ReplicaReport::Sessions& report) {
   constexpr int kMostNamed = 4;
   report.set_lacks_gateway(sandbox.lacks_gateway());
+  for (const Ipv4Address gateway : sandbox.failing_gateways()) report.add_failing_gateways(gateway.value);
   for (const Ipv4Address pe : sandbox.refusing_pes(now)) report.add_refusing_pes(pe.value);
   const auto& outline = sandbox.config().outline();
   for (const IpAddress& peer : sandbox.session_history().flapping_peers(sandbox.clock(now))) {

@@ -95,6 +95,7 @@ class IoNode final : public node::Member {
   void forget(CustomerId id);
   void limit_deputy(Time now);
   void note_stall(Time now);
+  void note_cut_off(Time now, const Customer& customer);
   void watch_gateways(Time now);
   void wake_watchers();
   void read_evpn_routes(Time now);
@@ -531,6 +532,15 @@ void IoNode::note_stall(Time now) {
   if (stalls_.note(now, has_kernel_program ? covered_until : worked_at, gates_since)) report_soon();
 }
 
+// If it has ceased to be the gate, another has taken over, and only that one knows when.
+void IoNode::note_cut_off(Time now, const Customer& customer) {
+  const ownership::Steering steering = customer.gate.steering();
+  if (steering.kind != ownership::Steering::Kind::open) return stalls_.forget(customer.id);
+  const bool is_cut_off = customer.vrf && !customer.vrf->has_lease(now) &&
+                          fabric().liveness(steering.owner->incarnation) >= ownership::Liveness::down;
+  if (stalls_.note(now, customer.id, is_cut_off)) report_soon();
+}
+
 // If this thread stalls now, the failover that saves a BFD session must find the deputy's leases over.
 void IoNode::limit_deputy(Time now) {
   const Duration patience = node::StarvationWatch::patience(std::min<Duration>(shortest_bfd_silence_, 1h));
@@ -594,6 +604,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
+  note_cut_off(now, customer);
   bfd_.follow(now, customer);
   if (const Duration silence = customer.own_bfd_silence(); silence < shortest_bfd_silence_) {
     shortest_bfd_silence_ = silence;

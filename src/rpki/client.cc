@@ -26,6 +26,12 @@ void Client::set_caches(Time now, const std::vector<Endpoint>& caches) {
   connect_at_ = caches.empty() ? kNever : now;
 }
 
+// It stays loading, so that sandboxes wait for fresh data if a cache has any.
+void Client::inherit(std::shared_ptr<const VrpTable> vrps, Time expires_at) {
+  snapshot_.vrps = std::move(vrps);
+  expires_at_ = expires_at;
+}
+
 std::optional<Endpoint> Client::cache() const {
   return session_ ? std::optional(caches_[place_]) : std::nullopt;
 }

@@ -14,6 +14,10 @@ class Client {
 
   void set_caches(Time now, const std::vector<Endpoint>& caches);
 
+  // What an earlier process had. It serves as an old cache's data does. Call it after the first set_caches().
+  void inherit(std::shared_ptr<const VrpTable> vrps, Time expires_at);
+  [[nodiscard]] Time expires_at() const { return expires_at_; }
+
   // The cache to be connected to. Between two connections there is a call after which it is none.
   [[nodiscard]] std::optional<Endpoint> cache() const;
   void on_bytes(Time now, Bytes bytes);

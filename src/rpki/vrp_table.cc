@@ -47,6 +47,18 @@ Result<VrpTable, VrpTable::Conflict> VrpTable::with(Changes changes) const {
   return next;
 }
 
+std::vector<Vrp> VrpTable::all() const {
+  std::vector<Vrp> vrps;
+  vrps.reserve(size());
+  for (const Entry& entry : entries_) {
+    IpAddress address{entry.family};
+    store_be(address.octets.data(), entry.high);
+    store_be(&address.octets[8], entry.low);
+    vrps.push_back({{address, entry.length}, entry.max_length, entry.asn});
+  }
+  return vrps;
+}
+
 void VrpTable::append(const Entry& entry) {
   auto parent = static_cast<uint32_t>(entries_.size());
   while (parent != 0 && !(entries_[parent - 1].covers(entry) && entries_[parent - 1].length < entry.length))

@@ -57,6 +57,8 @@ class VrpTable {
   [[nodiscard]] config::Validity validate(const Prefix& prefix, config::Asn origin,
                                           bool ignores_max_length = false) const;
 
+  [[nodiscard]] std::vector<Vrp> all() const;
+
   // Equal on all hosts that have the same entries, and never zero.
   [[nodiscard]] uint64_t digest() const { return digest_ | 1; }
   [[nodiscard]] size_t size() const { return entries_.size(); }

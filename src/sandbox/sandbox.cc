@@ -394,6 +394,9 @@ const bgp::SessionHistory& Sandbox::session_history() const { return state_->con
 
 Time Sandbox::clock(Time now) const { return state_->clock(now); }
 
+std::vector<Ipv4Address> Sandbox::failing_gateways() const {
+  return state_->control.links().failing_gateways();
+}
 bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
 
 std::vector<Ipv4Address> Sandbox::refusing_pes(Time now) const {

@@ -192,6 +192,7 @@ class Sandbox {
   [[nodiscard]] const bgp::SessionHistory& session_history() const;
   [[nodiscard]] Time clock(Time now) const;  // its own, by which that history is dated
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
+  [[nodiscard]] std::vector<Ipv4Address> failing_gateways() const;
   [[nodiscard]] std::vector<Ipv4Address> refusing_pes(Time now) const;
   [[nodiscard]] Counts counts() const;
   [[nodiscard]] Cost spent() const;  // on routes, by this copy

@@ -142,13 +142,13 @@ class TablesWithAnOverflow : public Tables {
   }
 
   void load_again(uint32_t routes) {
-    vrf->clear_for_other_place();
-    settle();
     vrf->begin_table();
     ASSERT_TRUE(vrf->apply(now, table_of(1)));
     for (uint32_t first = 0; first < routes; first += 1000)
       ASSERT_TRUE(vrf->apply(now, sparse_routes(first, 1000)));
+    EXPECT_TRUE(vrf->has_table() && !does_kernel_forward());
     vrf->commit_table();
+    settle();
   }
 };
 

@@ -48,7 +48,7 @@ class Site:
         nodes = [f"--{name.split('-')[0]}={name}={address}" for name, address in self.addresses.items()]
         subprocess.run([self.programs / "perch", "init", self.keys, "--site", self.name, *nodes], check=True,
                        capture_output=True)
-        for name in self.names("controller"):
+        for name in self.names("controller") + self.names("host"):
             self.add_settings(name, f"data_dir: {self.folder / name}")
         for name in self.names("io") if self.programs == BIN else []:
             self.add_settings(name, "fast_path: udp\nfast_path_mb: 64")

@@ -26,7 +26,7 @@ class Site:
         rack = {name: f"@rack-{int(name.split('-')[1]) % racks}" if racks else "" for name in names}
         nodes = " ".join(f"--{name.split('-')[0]} {name}={address}{rack[name]}" for name, address in self.addresses.items())
         world.run(f"perch init {folder} --site test {nodes}")
-        for name in self.names("controller"):
+        for name in self.names("controller") + self.names("host"):
             world.run(f"echo 'data_dir: /run/{self._prefix}{name}' >>{folder}/{name}/node.yaml")
         for name in self.names("io") + self.names("host") if node_settings else []:
             world.run(f"echo '{node_settings}' >>{folder}/{name}/node.yaml")

@@ -60,7 +60,6 @@ def test_sessions_take_the_only_gateway_that_passes_bgp(world, passes_icmp):
         assert "Established" in states, "no session took the other gateway"
 
 
-@pytest.mark.known_bug("PX1e", "the status names no gateway")
 @pytest.mark.parametrize("rules", [NO_BGP, "drop"], ids=["no_bgp", "nothing"])
 def test_the_status_names_a_gateway_that_all_have_left(world, rules):
     with closing(BehindBorders(world)) as net:

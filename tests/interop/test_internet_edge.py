@@ -62,6 +62,7 @@ def test_forged_routes_stay_out_whatever_becomes_of_the_hosts_and_the_cache(worl
         eventually(lambda: "rpki_caches_lost" in problem_kinds(site))
         fresh = next(host for host in site.names("host") if host not in site.customer("acme").values())
         site.kill(fresh)
+        site.world.run(f"rm /run/{fresh}/rpki")
         site.start(fresh)
         eventually(lambda: any(problem["kind"] == "no_rpki_data" and fresh in problem["nodes"]
                                for problem in site.json("status")["problems"]))

@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 VALID, FORGED = "203.0.113.0/24", "198.51.100.0/24"
 
 
-@pytest.mark.known_bug("KN40b", "the invalid route is passed on")
 @pytest.mark.parametrize("cache_stops", [True, False], ids=["cache_down", "control"])
 def test_an_invalid_route_stays_filtered(world, cache_stops):
     with closing(Backbone(world, Bird, hosts=2)) as net:

@@ -45,8 +45,7 @@ def announce_until(link, has_enough=lambda: False):
         link.router.offer(scattered[at], plain_update(scattered[at:at + 700], [65100], link.theirs))
 
 
-@pytest.mark.parametrize("after_s", [pytest.param(0, marks=pytest.mark.known_bug("GK5", "had no last routes")), 5],
-                         ids=["at_once", "control"])
+@pytest.mark.parametrize("after_s", [0, 5], ids=["at_once", "control"])
 def test_last_routes_outlive_both_hosts_as_the_table_changes_its_place(world, after_s):
     with closing(Network(world, io_apart=True)) as net:
         east, stream = start_with_little_room(net)

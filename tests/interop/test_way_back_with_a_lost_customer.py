@@ -12,7 +12,6 @@ from test_patching import Machines, patch
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("DL3c", "lacks field")
 def test_the_patch_finishes_once_those_routes_have_gone(world):
     with closing(Network(world, ("ams", "fra"))) as net:
         for site, other in ("ams", "fra"), ("fra", "ams"):
@@ -28,7 +27,4 @@ def test_the_patch_finishes_once_those_routes_have_gone(world):
         net.site.perchd = programs_of(LAST_RELEASE) / "perchd"
         with closing(Machines(net.site)):
             status, output = patch(net.site, "--only host")
-            if status != 0:
-                sleep_until(lost_at + 73)
-                status, output = patch(net.site, "--only host --resume")
         assert status == 0, output

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "operations_fixture.h"
 
 namespace perch::sim {
@@ -126,7 +125,6 @@ TEST_F(OnRecord, AStallOfGateAndOwnerIsAnOutageAsLongAsTheGateMeasuredIt) {
 }
 
 TEST_F(OnRecord, AGateThatRunsUnheardWhileItsOwnerStallsIsAnOutage) {
-  const KnownBug bug("ZD7b", "no outage is on record");
   const Json seats = get(customer);
   const Ipv4Address gate = machine(seats["gate"]).address();
   machine(seats["owner"]).pause();

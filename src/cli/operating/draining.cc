@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "base/retention.h"
 #include "cli/output.h"
+#include "config/borders.h"
 
 namespace perch::cli {
 namespace {
@@ -25,6 +27,19 @@ Json drains_of(const Json& answer, const std::vector<std::string>& nodes) {
 size_t count_in(const Json& drains, std::string_view state) {
   return std::count_if(drains.begin(), drains.end(),
                        [&](const Json& drain) { return drain.at("state") == state; });
+}
+
+// An earlier build refuses a border that is telling another site of a lost customer's routes. Those have gone
+// when the leader tries that host again, which is as long after the refusal as any stale route lasts.
+Duration patience_with(const Json& drains) {
+  for (const Json& drain : drains) {
+    for (const Json& blocked : drain.value("blocked", Json::array())) {
+      if (config::is_border_name(text_at(blocked, "customer")) &&
+          text_at(blocked, "reason").find("lacks field") != std::string::npos)
+        return retention::kPromise + 6 * kBlockedForGood;
+    }
+  }
+  return kBlockedForGood;
 }
 
 std::string blockers(const Json& drains) {
@@ -67,12 +82,14 @@ Json begin_drains(Client& client, const Json& request, bool dry_run) {
 
 bool wait_for_drains(Client& client, Progress& progress, const std::vector<std::string>& nodes, Json& drains,
                      const std::function<void()>& on_news) {
-  Duration last_hope = progress.elapsed();
+  const Duration began = progress.elapsed();
+  Duration last_hope = began;
   return progress.wait([&] {
     drains = drains_of(client.get("/v1/drains"), nodes);
     on_news();
     if (count_in(drains, "draining") != 0) last_hope = progress.elapsed();
-    return count_in(drains, "done") == drains.size() || progress.elapsed() >= last_hope + kBlockedForGood;
+    return count_in(drains, "done") == drains.size() ||
+           progress.elapsed() >= std::max(last_hope + kBlockedForGood, began + patience_with(drains));
   });
 }
 

@@ -11,6 +11,9 @@ namespace perch::cli {
 // that has come back tests its paths.
 inline constexpr Duration kBlockedForGood = 5s;
 
+// For how long after it began a wait should bear with these drains' blockers.
+Duration patience_with(const Json& drains);
+
 // The DRAIN of each node in the request, in their order.
 Json begin_drains(Client& client, const Json& request, bool dry_run);
 

@@ -338,10 +338,11 @@ class SitePatch {
 
   void wait_until_drainable(const Names& nodes) {
     Json drains;
-    const Duration give_up_at = tally_.stopwatch.elapsed() + kBlockedForGood;
+    const Duration began = tally_.stopwatch.elapsed();
     wait_until("a place for the customers of " + listed(nodes), [&] {
       drains = rehearse(nodes);
-      return count_in(drains, "blocked") == 0 || (tally_.stopwatch.elapsed() >= give_up_at && !is_held_up());
+      return count_in(drains, "blocked") == 0 ||
+             (tally_.stopwatch.elapsed() >= began + patience_with(drains) && !is_held_up());
     });
     if (count_in(drains, "blocked") != 0)
       give_up(Cause::failed, "{} cannot be drained{}", listed(nodes), blockers(drains));

@@ -111,19 +111,30 @@ struct Complaints {
   [[nodiscard]] std::string listed() const { return list_some({addresses.begin(), addresses.end()}); }
 };
 
+std::vector<std::string> texts_of(const auto& addresses) {
+  std::vector<std::string> texts;
+  for (const uint32_t each : addresses) texts.push_back(to_string(Ipv4Address{each}));
+  return texts;
+}
+
 void add_complaints(const Cell& cell, const WellCustomers& well, std::vector<SessionFault>& faults) {
   Complaints backbone;
   Complaints routers;
   Complaints pes;
+  Complaints gateways;
   for (const auto& [name, id] : well.others()) {
     const Customer& customer = cell.customers.at(id);
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
     backbone.add(customer, sessions->flapping_backbone_peers());
     routers.add(customer, sessions->flapping_routers());
-    std::vector<std::string> refusing;
-    for (const uint32_t pe : sessions->refusing_pes()) refusing.push_back(to_string(Ipv4Address{pe}));
-    pes.add(customer, refusing);
+    pes.add(customer, texts_of(sessions->refusing_pes()));
+    gateways.add(customer, texts_of(sessions->failing_gateways()));
+  }
+  for (const auto& [name, id] : cell.border_ids) {
+    const Customer& border = cell.customers.at(id);
+    if (const Sessions* sessions = sessions_of(border, cell))
+      gateways.add(border, texts_of(sessions->failing_gateways()));
   }
   const auto add = [&](std::string_view kind, Complaints& complaints, const char* text) {
     if (complaints.customers.empty()) return;
@@ -134,6 +145,9 @@ void add_complaints(const Cell& cell, const WellCustomers& well, std::vector<Ses
       "the backbone sessions of {} to {} are reset again and again; `perch show history` says why");
   add("router_flapping", routers,
       "the sessions of {} to the routers {} are reset again and again; `perch show history` says why");
+  add("gateway_failing", gateways,
+      "the probes of {} do not come back through the gateway {}, which is down, or drops ICMP or BGP; they "
+      "use the others");
   add("tunnel_refused", pes,
       "the packets of {} to the PE {} are lost, with ICMP \"unreachable\" for an answer; a PE must be "
       "reachable "

@@ -64,7 +64,8 @@ bool has_fault_to_show(const Customer& customer) {
   const bool lacks_routers =
       sessions.neighbours_up() == 0 && (customer.record.had_router || sessions.neighbours_fallen() > 0);
   return lacks_routers || !sessions.reflectors_down().empty() || sessions.lacks_gateway() ||
-         sessions.has_fallen_to_full_host() || sessions.has_refused() || !sessions.refusing_pes().empty() ||
+         !sessions.failing_gateways().empty() || sessions.has_fallen_to_full_host() ||
+         sessions.has_refused() || !sessions.refusing_pes().empty() ||
          !sessions.flapping_backbone_peers().empty() || !sessions.flapping_routers().empty() ||
          std::ranges::any_of(customer.links, [](const auto& entry) {
            const auto& gate = entry.second.gate;

@@ -7,7 +7,8 @@ namespace perch::controller {
 void StallClaims::on_report(const Node& gate, const proto::Report& report) {
   for (const proto::GateStall& stall : report.stalls()) {
     const Time to = cell_.now() - std::min<Duration>(stall.ended_ms_ago() * 1ms, 24h);
-    const Claim claim{gate.process(), to - std::min<Duration>(stall.for_ms() * 1ms, 24h), to};
+    const Claim claim{gate.process(), to - std::min<Duration>(stall.for_ms() * 1ms, 24h), to,
+                      stall.was_cut_off()};
     for (const uint32_t id : stall.customers()) {
       if (settle(CustomerId{id}, claim)) continue;
       Claim& kept = waiting_.try_emplace(CustomerId{id}, claim).first->second;
@@ -34,7 +35,8 @@ bool StallClaims::settle(CustomerId id, const Claim& claim) {
   if (running->standby && !has_reported(&*running->standby) && !has_reported(customer->serving()))
     return false;
   cell_.incidents.note_stall(claim.from, claim.to,
-                             {.customer = customer->name(), .cause = claim.gate.node + " stalled"});
+                             {.customer = customer->name(),
+                              .cause = claim.gate.node + (claim.was_cut_off ? " was cut off" : " stalled")});
   return true;
 }
 

@@ -19,6 +19,7 @@ class StallClaims {
     Process gate;
     Time from{};
     Time to{};
+    bool was_cut_off = false;
   };
 
   // Returns whether it is done with.

@@ -25,6 +25,7 @@ void TableStream::on_message(Time now, const fib::Message& message) {
     may_be_in_use_ = is_to_gate_ && answer_.is_in_use;
   } else if (const auto* ack = std::get_if<fib::Ack>(&message.body)) {
     on_page(*ack);
+    is_wanted_whole_ |= ack->wants_whole;
     const std::optional<SendWindow::Receipt> receipt = window_.on_ack(now, *ack);
     if (!receipt) return;
     awaits_copy_ = false;
@@ -55,7 +56,7 @@ std::vector<fib::Neighbour> TableStream::take_last_neighbours() {
 
 Time TableStream::poll(Time now, const TableSource& source, const TableStream& to_gate, Cost& spent) {
   if (state_ == State::closed && now < offer_at_) return offer_at_;
-  if (state_ == State::closed || (publisher_ && publisher_->has_gap(source.entries)) ||
+  if (state_ == State::closed || is_wanted_whole_ || (publisher_ && publisher_->has_gap(source.entries)) ||
       (awaits_copy_ && !to_gate.shares_last_routes()))
     offer(now, source);
   if (state_ == State::answered && (to_gate.first_answer_ || !source.is_recovering)) open(source, to_gate);
@@ -76,7 +77,7 @@ uint64_t TableStream::applied_through(const TableSource& source) const {
 
 void TableStream::offer(Time now, const TableSource& source) {
   state_ = State::offered;
-  awaits_copy_ = false;
+  awaits_copy_ = is_wanted_whole_ = false;
   publisher_.reset();
   window_.offer(now,
                 {source.entries.table.prefixes(), /*takes_lookups=*/true, source.entries.links.has_bfd()});

@@ -64,6 +64,7 @@ class TableStream {
   bool is_to_gate_;
   bool may_be_in_use_;  // the node has not said otherwise since it could last have begun to forward
   bool has_opened_ = false;
+  bool is_wanted_whole_ = false;
   bool is_overlay_ = false;   // the node has last routes, and has not been told to sweep them
   bool awaits_copy_ = false;  // of the gate's last routes, before which the node applies no chunk
   fib::Chunk::Start start_ = fib::Chunk::Start::none;  // of the next chunk

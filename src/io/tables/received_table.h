@@ -42,7 +42,8 @@ struct ReceivedTable {
     Resolutions resolutions;
     std::optional<Copy> copy;  // that the first chunk waits for
     bool takes_lookups = false;
-    bool is_amended = false;  // the table is no longer what it wrote; see orphaned_table.h
+    bool wants_whole = false;  // as in fib::Ack
+    bool is_amended = false;   // the table is no longer what it wrote; see orphaned_table.h
 
     [[nodiscard]] bool has_next_chunk() const { return !copy && waiting.contains(applied + 1); }
   };

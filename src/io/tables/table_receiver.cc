@@ -240,7 +240,7 @@ bool TableReceiver::poll(Time now) {
   for (Customer* customer : unacknowledged_) {
     customer->table.owes_ack = false;
     const Stream& stream = *customer->table.stream;
-    fib::Ack ack{stream.applied};
+    fib::Ack ack{.applied = stream.applied, .wants_whole = stream.wants_whole};
     for (const auto& [sequence, chunk] : stream.waiting) ack.waiting |= 1U << (sequence - stream.applied - 1);
     if (const auto& after = stream.wants_neighbours_after; after && customer->vrf)
       ack.page = {*after, customer->vrf->last_neighbours(*after, fib::NeighbourPage::kMaxNeighbours)};
@@ -340,9 +340,10 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
     drop_table(customer);
   remove_forbidden_routes(customer);
   if (may_move_table(customer)) {
-    spdlog::info("event=table_reloaded customer={} bytes={}", raw(customer.id), customer.vrf->bytes());
-    customer.vrf->clear_for_other_place();
-    drop_table(customer);
+    if (!std::exchange(table.stream->wants_whole, true))
+      spdlog::info("event=table_reloaded customer={} bytes={}", raw(customer.id), customer.vrf->bytes());
+    table.may_be_resumed = false;
+    owe_ack(customer);
   }
   if (customer.vrf && !table.progress_at) table.progress_at = now;
 
