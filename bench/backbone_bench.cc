@@ -19,7 +19,7 @@ constexpr Endpoint kGate{{0xc6120002}, 4789};
 constexpr config::ExtendedCommunity kTarget{0x0002fc5800000009};
 constexpr std::array<Ipv4Address, 2> kRouters{{{0x64400001}, {0x64400002}}};  // gateways, or ASBRs
 constexpr Ipv4Address kFarPe{0xcb007101};
-constexpr uint8_t kCustomers = 200;
+constexpr uint8_t kCustomers = 150;  // their MACs end below the routers'
 
 struct Case {
   bool is_asbr;
