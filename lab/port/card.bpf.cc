@@ -36,7 +36,7 @@ PERCH_INLINED bool copy_head(xdp_md* context, uint32_t bytes, uint8_t* head, aut
 
 // Makes the queue's next packet out of a frame that has served its purpose.
 PERCH_INLINED int reuse(xdp_md* context, Settings& card, uint64_t queue, uint32_t frame_bytes,
-                        bool was_labelled) {
+                        uint32_t had_backbone_bytes) {
   Batch& batch = card.batches[opaque(queue) & (kMostQueues - 1)];
   const uint32_t place = shared(batch.sent);
   if (place == shared(batch.added)) return XDP_DROP;
@@ -45,7 +45,7 @@ PERCH_INLINED int reuse(xdp_md* context, Settings& card, uint64_t queue, uint32_
 
   // The customer's packet keeps its place in the buffer, or the headroom would drift away. A tail grows by
   // zeros.
-  const int shift = (was_labelled - Slot::flag_in(slot->word)) * static_cast<int>(kLabelledBytes);
+  const int shift = static_cast<int>(had_backbone_bytes - backbone_bytes(slot->head));
   const uint32_t bytes = UdpHeaders::kBytes + slot->bytes();
   const int growth = static_cast<int>(bytes - frame_bytes + shift);
   if ((shift != 0 && helper<BPF_FUNC_xdp_adjust_head>(context, shift) != 0) ||
@@ -88,10 +88,10 @@ PERCH_INLINED bool ends_in_zeros(xdp_md* context, uint32_t frame_bytes) {
 }
 
 // The lane that the packet's stamp names, if that is one of the shard's. Otherwise the shard itself.
-PERCH_INLINED uint32_t end_for(xdp_md* context, const Settings& card, uint32_t shard, bool is_labelled) {
+PERCH_INLINED uint32_t end_for(xdp_md* context, const Settings& card, uint32_t shard, uint32_t skipped) {
   constexpr uint32_t kLaneInUdpAt = 16;  // see lab/traffic/packet.cc
   if (card.ends == card.shards) return shard;
-  const uint32_t ip_at = UdpHeaders::kBytes + kInnerIpAt + (is_labelled ? kLabelledBytes : 0);
+  const uint32_t ip_at = UdpHeaders::kBytes + kInnerIpAt + skipped;
   const uint8_t* version = bytes_at<1>(context, ip_at);
   if (version == nullptr) return shard;
   const uint8_t* stamp = bytes_at<2>(context, ip_at + (*version >> 4 == 4 ? 20 : 40) + kLaneInUdpAt);
@@ -110,8 +110,8 @@ PERCH_INLINED int arrive(xdp_md* context, Settings& card, uint32_t queue, uint32
   const uint32_t switch_address = swap32(headers.destination());
   const uint32_t shard = (switch_address - card.first_switch) % 256;
   if (switch_address == card.first_switch + kBlankFramesGoTo)
-    return reuse(context, card, queue, frame_bytes, false);
-  const bool is_labelled = inner_udp_port(frame + UdpHeaders::kBytes) == kMplsInUdpPort;
+    return reuse(context, card, queue, frame_bytes, 0);
+  const uint32_t skipped = backbone_bytes(frame + UdpHeaders::kBytes);
   if (bytes > kMostDatagramBytes || !headers.are_plain(frame_bytes) ||
       headers.destination_mac() != card.switch_mac || swap32(headers.source()) != card.node_address ||
       swap16(headers.destination_port()) != card.vxlan_port ||
@@ -120,7 +120,7 @@ PERCH_INLINED int arrive(xdp_md* context, Settings& card, uint32_t queue, uint32
     return XDP_PASS;
 
   // Any CPU may get here, so places are taken atomically, and the last eighth of a ring is left for a race.
-  const uint32_t number = card.arrivals(queue, end_for(context, card, shard, is_labelled));
+  const uint32_t number = card.arrivals(queue, end_for(context, card, shard, skipped));
   Ring* ring = element_of<Ring>(&rings, number);
   if (ring == nullptr || shared(ring->produced) - shared(ring->consumed) >= card.ring_slots / 8 * 7)
     return XDP_PASS;
@@ -131,7 +131,7 @@ PERCH_INLINED int arrive(xdp_md* context, Settings& card, uint32_t queue, uint32
   // The helper's call keeps the compiler from moving the head's stores past this one, and x86 does not.
   shared(slot->word) = Slot::word_of(bytes, switch_address - card.first_switch, card.lap_of(place),
                                      helper<BPF_FUNC_ktime_get_boot_ns>());
-  return reuse(context, card, queue, frame_bytes, is_labelled);
+  return reuse(context, card, queue, frame_bytes, skipped);
 }
 
 }  // namespace

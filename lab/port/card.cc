@@ -33,7 +33,7 @@ constexpr uint32_t blanks_for(uint32_t packets) {
   return blanks;
 }
 constexpr uint32_t kMostBlanks = blanks_for(kMostInBatch);
-constexpr uint32_t kBlankBytes = kMostDatagramBytes + kLabelledBytes;
+constexpr uint32_t kBlankBytes = kMostDatagramBytes + kTunnelBytes;
 
 constexpr uint32_t kFirstFlowPort = 0xc000;
 constexpr uint32_t kPrefetchedSlots = 8;
@@ -44,9 +44,9 @@ void release(uint32_t& word, uint32_t value) {
 }
 
 // Of the customer's packet's destination, which no flow varies.
-uint64_t flow_hash(Bytes datagram, bool is_labelled) {
-  static_assert(kLabelledBytes == wire::kMplsInUdpBytes);
-  Reader packet(datagram.subspan(kInnerIpAt + (is_labelled ? kLabelledBytes : 0)));
+uint64_t flow_hash(Bytes datagram) {
+  static_assert(kTunnelBytes == wire::kMplsInUdpBytes && kLabelBytes == wire::kMplsEntryBytes);
+  Reader packet(datagram.subspan(kInnerIpAt + backbone_bytes(datagram.data())));
   const bool is_ipv4 = packet.u64() >> 60 == 4;
   std::ignore = packet.u64();
   const uint64_t third_word = packet.u64();
@@ -162,8 +162,7 @@ void Card::set_loss(const Loss& loss) {
 bool Card::send(uint32_t shard, Ipv4Address from_switch, Bytes datagram) {
   ShardEnd& end = ends_[shard];
   if (is_lost(loss_to_node_, from_switch, end.random)) return true;
-  const bool is_labelled = inner_udp_port(datagram.data()) == kMplsInUdpPort;
-  const uint64_t hash = flow_hash(datagram, is_labelled);
+  const uint64_t hash = flow_hash(datagram);
   const auto queue = static_cast<uint32_t>((hash >> 32) * settings_->queues >> 32);
   const uint32_t ring = settings_->departures(queue, shard);
   uint32_t& written = end.written[queue];
@@ -171,7 +170,7 @@ bool Card::send(uint32_t shard, Ipv4Address from_switch, Bytes datagram) {
   if (written - acquire(rings_[ring].consumed) >= settings_->ring_slots - 2 * kMostInBatch) return false;
   prefetch_slot<1>(slots_[slot_index(ring, written + kPrefetchedSlots)]);
   Slot& slot = slots_[slot_index(ring, written++)];
-  slot.word = Slot::word_of(datagram.size(), from_switch.value - settings_->first_switch, is_labelled,
+  slot.word = Slot::word_of(datagram.size(), from_switch.value - settings_->first_switch, /*flag=*/false,
                             kFirstFlowPort | static_cast<uint16_t>(hash));
   std::ranges::copy(datagram.first(std::min<size_t>(datagram.size(), kHeadBytes)), slot.head);
   return true;

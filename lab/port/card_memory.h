@@ -20,7 +20,7 @@ inline constexpr uint32_t kMostInBatch = 512;
 struct alignas(64) Slot {
   static constexpr uint32_t kStampBits = 42;
 
-  // `flag` says that a departure is labelled; of an arrival it is the lap_of() its place. `stamp` is a
+  // `flag` is the lap_of() an arrival's place. `stamp` is a
   // departure's source port, or the low bits of an arrival's time in ns.
   static constexpr uint64_t word_of(uint64_t bytes, uint64_t switch_number, bool flag, uint64_t stamp) {
     return stamp << 22 | uint64_t{flag} << 21 | switch_number << 11 | bytes;
@@ -75,19 +75,36 @@ struct Settings {
 
 inline constexpr uint32_t kSwitchAddresses = 4 * 256;
 inline constexpr uint32_t kBlankFramesGoTo = 253;  // from first_switch; no shard has that number
-inline constexpr uint32_t kLabelledBytes = 32;
+inline constexpr uint32_t kTunnelBytes = 32;
+inline constexpr uint32_t kLabelBytes = 4;
 inline constexpr uint32_t kInnerIpAt = 8 + 14;
 inline constexpr uint32_t kMplsInUdpPort = 6635;
+inline constexpr uint32_t kEtherMpls = 0x8847;
 
-// The destination port of the UDP packet in a VXLAN datagram, or zero. It reads kLeastDatagramBytes.
+[[gnu::always_inline]] constexpr uint32_t inner_ether_type(const uint8_t* datagram) {
+  return datagram[kInnerIpAt - 2] << 8 | datagram[kInnerIpAt - 1];
+}
+
+// The destination port of the UDP packet in a VXLAN datagram, also under a bare label, or zero. It reads
+// kLeastDatagramBytes.
 [[gnu::always_inline]] constexpr uint32_t inner_udp_port(const uint8_t* datagram) {
   constexpr uint8_t kHasVni = 8;
   constexpr uint8_t kUdp = 17;
   const uint8_t* ip = datagram + kInnerIpAt;
-  const uint32_t ether_type = ip[-2] << 8 | ip[-1];
+  uint32_t ether_type = inner_ether_type(datagram);
   if (datagram[0] != kHasVni) return 0;
+  if (ether_type == kEtherMpls) {
+    ip += kLabelBytes;
+    ether_type = ip[0] >> 4 == 4 ? 0x0800 : 0x86dd;
+  }
   if (ether_type == 0x0800 && ip[9] == kUdp) return ip[22] << 8 | ip[23];
   return ether_type == 0x86dd && ip[6] == kUdp ? ip[42] << 8 | ip[43] : 0;
+}
+
+// Between the Ethernet header and the customer's packet.
+[[gnu::always_inline]] constexpr uint32_t backbone_bytes(const uint8_t* datagram) {
+  if (inner_ether_type(datagram) == kEtherMpls) return kLabelBytes;
+  return inner_udp_port(datagram) == kMplsInUdpPort ? kTunnelBytes : 0;
 }
 
 [[gnu::always_inline]] constexpr bool holds_data_packet(const uint8_t* datagram) {

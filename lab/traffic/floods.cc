@@ -197,7 +197,7 @@ bool Floods::send_spoof(const CustomerPlan& customer, Link& link, uint32_t turn)
   if (form == Spoof::victims_circuit) {
     Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::ipv4, kSmallestPacketBytes));
     write_bait(out, customer.index);
-  } else if (form == Spoof::bare_mpls) {
+  } else if (form == Spoof::bare_mpls || (form == Spoof::core_circuit && victim.behind_asbrs)) {
     Writer out(wire::add_ethernet_frame(way, hop, wire::EtherType::mpls,
                                         wire::kMplsEntryBytes + kSmallestPacketBytes));
     wire::write_mpls(out, {sandbox_label(victim)});

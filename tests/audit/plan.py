@@ -37,6 +37,7 @@ FLOWS = [("bird", "frr", "10.2.0.1"), ("frr", "bird", "2001:db8:a::1"), ("bird",
 FORBIDDEN = ["denied by an ACL", "with a source that fails uRPF", "to a route that a policy rejected",
              "to another customer's route", "under another's label, to that sandbox, from a circuit",
              "under another's label, to its own sandbox, from a circuit", "under another's label, from the backbone",
+             "as labelled Ethernet, from a router on the core that is no ASBR",
              "from a switch that is not the circuit's"]
 DENIED_ADDRESS, PARTLY_DENIED_ADDRESS = "10.2.0.66", "10.2.0.67"
 

@@ -3,10 +3,15 @@
     near ── circuit ── sandbox ══ core circuit ══ ASBR ── far
                                                ╚═ ASBR ───┘
 
-This FRR cannot swap a VPN's labels, so each ASBR is also the far office's PE. They use one RD, as they would if they passed on one PE's routes.
+This FRR cannot swap a VPN's labels, so each ASBR is also the far office's PE. They use one RD, as they would
+if they passed on one PE's routes.
+
+`python3 -i tests/interop/mpls_core.py FOLDER` starts it with two ASBRs, as `core`, to be tried by hand.
 """
 
+import atexit
 import json
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -38,11 +43,13 @@ class Office(Bird):
         config += 'protocol bfd { interface "*" { interval 300 ms; multiplier 3; }; }\n'
         for family, subnet in (("ipv4", self.hosts["ipv4"][:-1] + "0/24"), ("ipv6", self.hosts["ipv6"][:-1] + "/64")):
             config += f"""protocol static {{ {family}; route {subnet} unreachable; }}
-                protocol kernel {{ {family} {{ export filter {{ krt_prefsrc = {self.hosts[family]}; accept; }}; }}; }}\n"""
+                protocol kernel {{ {family} {{
+                    export filter {{ krt_prefsrc = {self.hosts[family]}; accept; }}; }}; }}\n"""
         for address, asn in pes.items():
             config += f"""protocol bgp {self._name_for(address)} {{ local as {self.asn}; neighbor {address} as {asn};
-                hold time 9; connect delay time 1; connect retry time 1; error wait time 1, 1; bfd {'on' if bfd else 'off'};
-                {'ipv6' if ':' in address else 'ipv4'} {{ import where from !~ net; export where source = RTS_STATIC; }}; }}\n"""
+                hold time 9; connect delay time 1; connect retry time 1; error wait time 1, 1;
+                bfd {'on' if bfd else 'off'}; {'ipv6' if ':' in address else 'ipv4'} {{
+                    import where from !~ net; export where source = RTS_STATIC; }}; }}\n"""
         self.reflect(config)
 
     def ping(self, address: str, options: str = "") -> str:
@@ -102,8 +109,8 @@ class Asbr(MplsRouter):
         """How often each border's has come up, and how many UPDATEs that has sent. All must be Established."""
         neighbours = self.show("bgp neighbors")
         assert all(neighbours[border]["bgpState"] == "Established" for border in BORDERS), neighbours
-        return {border: (neighbours[border]["connectionsEstablished"], neighbours[border]["messageStats"]["updatesRecv"])
-                for border in BORDERS}
+        return {border: (each["connectionsEstablished"], each["messageStats"]["updatesRecv"])
+                for border, each in neighbours.items() if border in BORDERS}
 
 
 class MplsCore:
@@ -114,11 +121,12 @@ class MplsCore:
         self.gateway.attach(CORE_VNI, [f"{GATEWAY}/16"], self.site.io_addresses, mtu=9000)
         self.gateway.run("cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects")
         self.near, self.far = Office(world.machine("near"), 65009, NEAR), Office(world.machine("far"), 65010, FAR)
-        self.peers = [{"address": asbr.address, "role": "asbr", "asn": CORE_ASN, "targets": [TARGET], "md5_password": PASSWORD}
-                      for asbr in self.asbrs]
+        self.peers = [{"address": asbr.address, "role": "asbr", "asn": CORE_ASN, "targets": [TARGET],
+                       "md5_password": PASSWORD} for asbr in self.asbrs]
         self.site_config: dict[str, Any] = {
             "name": "ams", "number": 1, "asn": ASN, "borders": {"peers": self.peers},
-            "core": {"vni": CORE_VNI, "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17", "gateways": [GATEWAY],
+            "core": {"vni": CORE_VNI, "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17",
+                     "gateways": [GATEWAY],
                      "switches": [self.gateway.address, *(asbr.switch.address for asbr in self.asbrs)]}}
         self.customers: list[dict[str, Any]] = [{
             "name": "initech", "vpn": {"import_targets": [TARGET], "export_targets": [TARGET], "external": True},
@@ -181,3 +189,10 @@ class MplsCore:
         for asbr in self.asbrs:
             asbr.close()
         assert not self.site.crashed()
+
+
+if __name__ == "__main__":
+    Path(sys.argv[1]).mkdir()
+    atexit.register((world := World(Path(sys.argv[1]).resolve())).close)
+    atexit.register((core := MplsCore(world, asbrs=2)).close)
+    core.start(bfd=True)

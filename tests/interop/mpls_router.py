@@ -37,7 +37,9 @@ done
 for daemon in {" ".join(DAEMONS)}; do $daemon -d -u root -g root -P 0 -f /dev/null --log file:/tmp/$daemon.log; done
 stty raw -echo
 echo "status 0."
-while read -r script; do echo "$script" | base64 -d > /tmp/script; sh -e /tmp/script </dev/null 2>&1; echo "status $?."; done
+while read -r script; do
+  echo "$script" | base64 -d > /tmp/script; sh -e /tmp/script </dev/null 2>&1; echo "status $?."
+done
 """
 
 
@@ -81,8 +83,8 @@ class MplsRouter:
             ip link set core mtu 9000 master lan up""")
         # Without RDRAND, a daemon stalls for a second when it first needs a random number.
         self._qemu = subprocess.Popen(
-            switch.command("exec qemu-system-x86_64 -accel tcg -cpu qemu64,+rdrand -m 512 -nodefaults -display none -no-reboot "
-                           f"-serial stdio -kernel {kernel} -initrd initrd "
+            switch.command("exec qemu-system-x86_64 -accel tcg -cpu qemu64,+rdrand -m 512 -nodefaults "
+                           f"-display none -no-reboot -serial stdio -kernel {kernel} -initrd initrd "
                            f"-append 'console=ttyS0 quiet loglevel=1 panic=-1 mitigations=off' {' '.join(cards)}"),
             env=ENVIRONMENT, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, start_new_session=True)
         self._has_booted = False

@@ -55,8 +55,10 @@ def test_frames_are_as_the_rfcs_say(either: MplsCore) -> None:
     capture.stop()
     ours = f"eth.src == {mac} && eth.dst == {asbr.mac} && mpls.bottom == 1 && mpls.ttl == 255"
     theirs = f"eth.src == {asbr.mac} && mpls.label == {label}"
-    capture.assert_sound(f"{ours} && mpls.exp == 5 && icmp && ip.ttl == 63", f"{ours} && mpls.exp == 5 && ipv6.hlim == 63",
-                         f"{ours} && mpls.exp == 0 && ipv6.tclass.dscp == 48", f"{theirs} && icmp", f"{theirs} && icmpv6")
+    capture.assert_sound(f"{ours} && mpls.exp == 5 && icmp && ip.ttl == 63",
+                         f"{ours} && mpls.exp == 5 && ipv6.hlim == 63",
+                         f"{ours} && mpls.exp == 0 && ipv6.tclass.dscp == 48",
+                         f"{theirs} && icmp", f"{theirs} && icmpv6")
     assert capture.count(f"eth.src == {mac} && mpls.exp > 5", "udp.port == 6635") == [0, 0]
 
 
@@ -109,7 +111,32 @@ def test_the_operators_tools_know_the_path(either: MplsCore) -> None:
     ping = Ping(either.near.machine, FAR["ipv4"])
     perch("capture initech --count 100 -w initech.pcapng")
     ping.stop()
-    assert set(either.world.run("tshark -n -r initech.pcapng -Y 'mpls && icmp' -T fields -e icmp.type").split()) == {"0", "8"}
+    types = either.world.run("tshark -n -r initech.pcapng -Y 'mpls && icmp' -T fields -e icmp.type")
+    assert set(types.split()) == {"0", "8"}
+
+
+def test_the_last_routes_cross_the_core_with_no_host_and_with_a_replacement(world: World) -> None:
+    with closing(MplsCore(world)) as core:
+        core.customers[0]["circuits"][0]["mtu"] = 1400
+        core.start(bfd=True)
+        near, far, hosts = core.near, core.far, core.site.names("host")
+        pings = [Ping(near.machine, FAR["ipv4"]), Ping(far.machine, NEAR["ipv6"])]
+        core.site.kill(*hosts)
+        eventually(lambda: not near.established())
+        for ping in pings:
+            ping.stop()
+        core.asbrs[0].run("ip neighbour flush dev core")
+        assert far.reaches(NEAR["ipv4"]), "the gate does not answer the ASBR's ARP"
+        assert re.search(r"mtu ?= ?1400", far.ping(NEAR["ipv4"], "-M do -s 1400"))
+        assert near.reaches(FAR["ipv6"])
+
+        pings = [Ping(near.machine, FAR["ipv4"]), Ping(far.machine, NEAR["ipv6"])]
+        for host in hosts:
+            core.site.start(host)
+        eventually(lambda: len(near.established()) == 2 and bool(core.asbrs[0].sessions()))
+        eventually(lambda: "100.64.0.2" in core.site.perch(f"show routes initech {FAR['ipv6']}", check=False))
+        for ping in pings:
+            ping.stop()
 
 
 def test_a_patch_of_every_role_tells_the_asbr_nothing_and_loses_nothing(world: World) -> None:
@@ -134,7 +161,8 @@ def test_the_loss_of_one_asbr_of_two_costs_under_a_second_and_a_half(world: Worl
         for asbr in core.asbrs:
             eventually(lambda: [each["status"] for each in asbr.show("bfd peers")] == ["up"] * 4)
         for family in FAMILIES:  # each office has a path by each
-            eventually(lambda: all(asbr.address in core.site.perch(f"show routes initech {FAR[family]}") for asbr in core.asbrs))
+            eventually(lambda: all(asbr.address in core.site.perch(f"show routes initech {FAR[family]}")
+                                   for asbr in core.asbrs))
             eventually(lambda: core.far.ask(f"show route for {NEAR[family]}").count("via ") == 2)
         trace = core.site.json(f"trace initech {NEAR['ipv4']} {FAR['ipv4']}")
         used = next(asbr for asbr in core.asbrs if asbr.address == trace["next_hop"]["address"])

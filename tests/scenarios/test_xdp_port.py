@@ -17,8 +17,9 @@ run_s: 2
 """
 
 
-def test_a_host_and_a_gate_are_drained_without_loss(tmp_path):
-    report = play(tmp_path, SITE + "steps: [{at_s: 0.5, drain: [host-0, io-0]}]", "--logs", "logs")
+@pytest.mark.parametrize("backbone", [[], ["--backbone", "asbrs"]], ids=["tunnels", "asbrs"])
+def test_a_host_and_a_gate_are_drained_without_loss(tmp_path, backbone):
+    report = play(tmp_path, SITE + "steps: [{at_s: 0.5, drain: [host-0, io-0]}]", "--logs", "logs", *backbone)
     assert report["violations"] == [] and report["packets_lost"] == 0
     assert report["packets_sent"] > 30_000 and report["moves"] >= 4 and report["steps"][0]["outcome"] == "done"
     assert sum("hook=xdp" in log.read_text() for log in (tmp_path / "logs").iterdir()) == 2

@@ -16,6 +16,7 @@ from .chores import Chores
 from .machines import inside
 
 PORT, MPLS_PORT, DISCARD_PORT = 9000, 6635, 9
+ETHER_MPLS = 0x8847
 TURN_S = 0.0025
 TURNS_TO_A_TRESPASS = 80
 NUMBER = struct.Struct("!BBI")
@@ -80,6 +81,8 @@ class Traffic:
         # One each, or a customer's packets that wait for ARP would fill the buffer and cost the others theirs.
         self._far_senders = {each: open_socket("far", 0) for each in customers}
         self._spoofers = {each: open_socket(f"bird-{each.index}", 0, UNROUTED_SOURCE) for each in customers}
+        with inside("far"):
+            self._far_wire = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
         self._places = {host: (customer.index, place) for (customer, place), host in self._hosts.items()}
         self._turn, self._times, self._runs, self._latest_runs = 0, [], [], {}
 
@@ -113,6 +116,8 @@ class Traffic:
                 (frr, "10.0.2.1", MPLS_PORT), (self._far_senders[customer], self._identities[customer]["address"], MPLS_PORT)]):
             data = forbidden(customer, kind)
             send(sender, self._labelled(rival, data) if port == MPLS_PORT else data, address, port)
+        mac = bytes.fromhex(self._identities[customer]["mac"].replace(":", ""))
+        self._far_wire.sendto(self._labelled(customer, forbidden(customer, -2)), ("wire", ETHER_MPLS, 0, 0, mac))
 
     def receive(self, wait_s):
         for ready in select.select([self._far, *self._places], [], [], max(wait_s, 0))[0]:
