@@ -717,6 +717,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OS3 | [After a narrow detour of two seconds in the underlay, full-size packets vanish and BGP resets again and again, for up to ten minutes](bug-kernel-remembers-a-narrow-path.md) | fixed |
 | OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](bug-damaged-datagrams-hide-a-bad-link.md) | fixed |
 | OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](bug-kernel-path-has-another-next-hop.md) | fixed |
+| OV1 | [A gate's move reordered packets if the old gate was behind](bug-lagging-old-gate-reorders-packets.md) | fixed |
 | PA1 | [A route that is newer than a move's checks can come twice](bug-new-route-in-a-change-of-pair.md) | limit |
 | PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](bug-evpn-router-moves-to-another-leaf.md) | fixed |
 | PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](bug-evpn-old-route-draws-packets-back.md) | fixed |
@@ -1227,6 +1228,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LX5 | [The drain of a gate at peak overloads the other gates for seconds](bug-drain-of-a-gate-overloads-the-others.md) | open |
 | MV1 | [A VPN's cost grows with the square of its members](bug-large-vpn-probes-every-pair.md) | open |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
+| OV2 | [A gate that had been overloaded called its paths lossy or lost](bug-overloaded-gate-blames-its-paths.md) | fixed |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](bug-waking-hosts-are-failed-over.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |

@@ -16,7 +16,18 @@ A gate that is 70% busy falls behind. It then queues its busiest customer's fram
 **Tried.** Three moves at once to a gate that is over half busy, and slower loading of tables throughout an overload (`experiments/slow_gates/few-moves-under-load.patch`).
 With two gates and 950,000 packets a second, nearly all one customer's, the drain took twice as long and lost 583,000 and 435,000 packets, against 150,000 and none. The machine was busy, and the two builds differed in other commits too. It was not tried on a whole site.
 
-What is left to try is a queue whose blocks are used again, since each now takes fresh memory, and a move that waits for the target's own word that it has time.
+**Since then** four causes have been removed.
+
+| cause | how it was seen | change |
+| --- | --- | --- |
+| A drain went as fast as its targets could work, and that work goes before their packets. | With next to no traffic, a target went from 0.2 to 0.7 or 0.8 of a core for a second. The profile was flat: 110 gates and as many standbys, at about 2 ms each. | [Planned terms are paced](../src/controller/README.md#placement) by each gate's word that its packets wait. |
+| Tables were loaded at full speed whenever the socket was empty, though frames waited in the backlogs. | By reading. | One chunk in a round throughout an overload. |
+| The overloaded gate's paths were then called lossy. | Its log. | [OV2](bug-overloaded-gate-blames-its-paths.md) |
+| The quick relief went by figures of different ages. | The leader's log. | [It goes by the gate's own word.](following-load.md) |
+
+A queued frame is also copied once now, where its block used to grow by doubling and be zeroed first. That is a small part of what it costs to queue.
+
+A fixed number of moves at once cannot do: even one at a time takes a fifth of a core, and where etcd is slow it would make a drain of idle gates take minutes. A rate would rest on what a move and a packet cost today.
 
 **Until it is fixed.** Drain I/O nodes outside the peak, or keep them under half busy.
 

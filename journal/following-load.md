@@ -25,10 +25,11 @@ A node is too busy above 115% of the mean and above 50,000 packets/s. Gates are 
 copy, and hosts after 15. The planner picks the target as for any move, and declines if the higher of the two loads
 would not fall.
 
-A gate that is also overloaded, or four fifths full by its own measurement, is relieved at once. In `full-site` one was
+A gate that also says that its queue stands is relieved at once, and sends its figures four times a second meanwhile. In `full-site` one was
 full from the moment when the load began. It lost 1.2 million packets from the third second on, until its 3 s were over.
-The one run since lost nothing at its start, but had another seed. It moves more customers: 225 before the drain of `gate-drained-at-peak`, against 27 in 0.2.1, one run each.
-Unlike [an earlier attempt](small-machines-with-tables-at-the-gate.md#relieving-slow-gates-which-was-taken-out-again), it takes no gate below the mean.
+
+At first a gate was also relieved at once if it was four fifths full by its own measurement. That did harm. Gates send their figures at different moments, so after a sudden rise the first to do so looked the busiest.
+In one run its seven busiest customers went to the two gates that were truly full, and had to leave those again. The rule also moved customers in a cold start, for the packets of their BGP.
 
 ## What it did
 

@@ -147,6 +147,7 @@ class IoNode final : public node::Member {
   absl::flat_hash_map<CustomerId, LastTerm> forgotten_;
   TableReceiver tables_{fabric(), network(), fib_, drops_, agenda_, bfd_};
   bool is_leaderless_ = false;
+  bool has_reported_late_packets_ = false;
 };
 
 void log_new_epoch(Customer& customer) {
@@ -215,7 +216,7 @@ Customer& IoNode::find_or_add(CustomerId id) {
 void IoNode::forget(CustomerId id) {
   if (!dropped_.contains(id)) return;
   const Customer& customer = *customers_.at(id);
-  if (dispatcher_.refers_to(customer) || customer.merge || customer.capture) return;
+  if (dispatcher_.refers_to(customer) || customer.merge || customer.question || customer.capture) return;
   if (proto::Term last; last.ParseFromString(customer.term) && last.has_members())
     forgotten_[id] = {Epoch{last.members().epoch()}, last.members().has_standby()};
   dropped_.remove(id);
@@ -315,6 +316,8 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   if (ack != nullptr && (!bundle.from_host || customer.gate.is_member(bundle.from->peer(), ack->term)))
     inbound_.on_leave_ack(now, customer, *ack);
   const auto* request = std::get_if<ownership::LeaveRequest>(&*signal);
+  if (request != nullptr && request->term == Epoch{})
+    return inbound_.on_question(now, customer, bundle.from->peer());
   if (request != nullptr && customer.gate.epoch() != Epoch{} &&
       request->term == ownership::term_of(customer.gate.epoch()))
     inbound_.tell_of_flooding(now, customer, *bundle.from);
@@ -511,9 +514,11 @@ Time IoNode::work(Time now, bool liveness_changed) {
   if (evpn_routes_.has_news()) report_soon();
   const Time probe_at = reachability_.next_deadline();
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
-  return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
-                   probe_at, broadcast_at, routes_at, bfd_at,
-                   counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
+  const Time frames_at = std::min({inbound_.poll(now), dispatcher_.poll(now)});
+  inbound_.answer_questions([this](CustomerId id) { return network().drained_of(id); });
+  if (dispatcher_.has_been_late() && !has_reported_late_packets_) report_soon();
+  return std::min({fib_at, frames_at, agenda_.next(), captures_.poll(now), probe_at, broadcast_at, routes_at,
+                   bfd_at, counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
 }
 
 // A kernel program forwards on for as long as the deputy keeps its leases.
@@ -793,7 +798,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     if (tables_.may_move_table(customer)) agenda_.wake(id);
     collect_counts(customer);
     customer.counter_transfer.report_counts(now, entry);
-    entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
+    entry.set_packets_per_s(customer.meter.per_s(now, customer.packets, figures_interval() / 2));
     packets_per_s += entry.packets_per_s();
   }
   if (all && !report.complete() && settings().take_busy_share) {
@@ -803,6 +808,8 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   }
   report.set_measured_capacity_pps(capacity_.capacity_pps());
   report.set_is_measured_under_load(capacity_.is_loaded());
+  report.set_has_late_packets(has_reported_late_packets_ = dispatcher_.take_lateness());
+  report.set_has_standing_queue(network().load().is_overloaded);
   if (settings().is_kernel_overloaded && settings().is_kernel_overloaded()) report.set_overloaded(true);
 }
 

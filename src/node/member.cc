@@ -60,6 +60,7 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
 
 Member::Member(const Settings& settings, proto::Role role, runtime::Network& network)
     : settings_(settings),
+      role_(role),
       network_(network),
       fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
       controllers_(hello_of(settings, role), settings.controllers, network, settings.notebook) {
@@ -161,6 +162,11 @@ void Member::report_soon(CustomerId customer) {
   report_wanted_ = true;
 }
 
+// The leader can relieve an overloaded gate only once it knows whose packets those are.
+Duration Member::figures_interval() const {
+  return role_ == proto::ROLE_IO && network_.load().is_overloaded ? kFiguresInterval / 4 : kFiguresInterval;
+}
+
 Time Member::send_report(Time now) {
   if (!controllers_.can_send()) return kNever;
   const bool complete = controllers_.take_new_leader();
@@ -173,8 +179,8 @@ Time Member::send_report(Time now) {
   if (!complete && now < due) return due;
 
   proto::Report body;
-  const bool all = complete || (now >= figures_at_ && window_.wants_figures());
-  if (all) figures_at_ = now + kFiguresInterval;
+  const bool all = complete || (now >= figures_at_ + figures_interval() && window_.wants_figures());
+  if (all) figures_at_ = now;
   body.set_complete(complete);
   body.set_lacks_figures(!all);
   body.set_format(raw(format_));

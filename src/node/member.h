@@ -43,6 +43,7 @@ class Member : public runtime::Node {
   virtual void report(Time now, proto::Report& report, bool all) = 0;
 
   void report_soon(CustomerId customer);
+  [[nodiscard]] Duration figures_interval() const;
   void report_soon() { report_wanted_ = true; }
   std::set<CustomerId> take_changed() { return std::exchange(changed_, {}); }
 
@@ -66,6 +67,7 @@ class Member : public runtime::Node {
   Time send_report(Time now);
 
   Settings settings_;
+  proto::Role role_;
   runtime::Network& network_;
   Fabric fabric_;
   std::vector<Watch> trials_;

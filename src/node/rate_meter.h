@@ -7,13 +7,13 @@
 
 namespace perch::node {
 
-// Turns a growing count into a rate, over half a second at least.
+// Turns a growing count into a rate, over the `least` time or more.
 class RateMeter {
  public:
-  uint32_t per_s(Time now, uint64_t count) {
+  uint32_t per_s(Time now, uint64_t count, Duration least = 500ms) {
     if (count < count_ || !at_) {
       *this = RateMeter(now, count, 0);
-    } else if (now - *at_ >= 500ms) {
+    } else if (now - *at_ >= least) {
       *this = RateMeter(now, count,
                         static_cast<uint32_t>(static_cast<double>(count - count_) / to_seconds(now - *at_)));
     }

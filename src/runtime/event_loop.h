@@ -79,6 +79,7 @@ class EventLoop final : public Network {
   }
   [[nodiscard]] uint64_t overflows(Socket socket) const override;
   [[nodiscard]] Time drained_at(Socket socket) const override { return intake_.drained_at(socket); }
+  [[nodiscard]] Time drained_of(CustomerId customer) const override { return intake_.drained_of(customer); }
   [[nodiscard]] Time control_drained_at() const override { return intake_.control_drained_at(); }
   [[nodiscard]] uint64_t control_overflows() const override { return intake_.control_overflows(); }
   [[nodiscard]] Load load() const override;

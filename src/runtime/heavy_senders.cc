@@ -50,6 +50,11 @@ bool HeavySenders::pardon_light() {
          }) != 0;
 }
 
+bool HeavySenders::has_diverted(CustomerId customer) const {
+  return std::ranges::any_of(diverted_,
+                             [&](const auto& entry) { return std::get<CustomerId>(entry) == customer; });
+}
+
 std::vector<Diversion> HeavySenders::diversions() const {
   std::vector<Diversion> diversions;
   for (const auto& [customer, queue, mark] : diverted_) diversions.push_back({queue, mark});

@@ -24,6 +24,7 @@ class HeavySenders {
   bool pardon_light();
 
   [[nodiscard]] std::vector<Diversion> diversions() const;
+  [[nodiscard]] bool has_diverted(CustomerId customer) const;
 
  private:
   struct Count {

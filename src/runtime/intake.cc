@@ -108,6 +108,7 @@ void Intake::read_more_control(Node& node, Duration took) {
 // The heaviest senders are diverted even if they did nothing wrong, so they get all the time that is spare.
 // Its batches are small, so that the turn ends soon after the slice.
 void Intake::read_excess(Node& node, Duration slice) {
+  if (source_drained_at(kData) < diverted_at_) return;
   const bool has_time_to_spare = !is_behind();
   if (!has_time_to_spare && ++rounds_ % kRoundsPerExcessTurn != 0) return;
   Source& excess = sources_[kExcess];
@@ -142,6 +143,8 @@ bool Intake::catch_up(Node& node) {
 }
 
 void Intake::read_batch(Node& node, size_t index) {
+  // What an overload has left there came first.
+  if (index == kData && !is_overloaded() && sources_[kExcess].has_more) index = kExcess;
   Source& source = sources_[index];
   const Time now = clock_();
   if (index == kData && !withheld_.empty()) {
@@ -221,6 +224,7 @@ void Intake::on_standing(Time now, size_t source) {
     pardon_at_ = now + kCalm;
   }
   if (is_new || has_diverted) sort();
+  if (has_diverted && source == kData) diverted_at_ = clock_();
   if (is_new && sources_[kData].port) data_drops_before_ = sources_[kData].port->receive_overflows();
 }
 
@@ -240,6 +244,7 @@ void Intake::end_round(Time now, bool more_work) {
     if (const auto& port = sources_[kExcess].port)
       port->resize_receive_buffer(UdpSocket::kDefaultBufferBytes);
     sort();
+    if (faces_outside()) sources_[kData].has_more = sources_[kExcess].has_more = true;
   } else if (now >= pardon_at_) {
     pardon_at_ = now + kCalm;
     if (senders_.pardon_light()) sort();
@@ -266,6 +271,11 @@ Time Intake::drained_at(Socket socket) const {
     if (its_socket == socket && source != kExcess) at = std::min(at, source_drained_at(source));
   });
   return at;
+}
+
+Time Intake::drained_of(CustomerId customer) const {
+  const Time at = drained_at(Socket::outside);
+  return !is_overloaded() || senders_.has_diverted(customer) ? std::min(at, source_drained_at(kExcess)) : at;
 }
 
 Time Intake::source_drained_at(size_t source) const {

@@ -10,6 +10,8 @@
 //   data      is read to the end if possible, as the node sheds fairly and the kernel blindly;
 //   excess    takes the heaviest senders of a queue that stands, and is read in the time that is
 //   left.
+//
+// A sender's data keeps its order as it goes to the excess queue, and as the overload ends.
 
 #include <functional>
 
@@ -69,6 +71,7 @@ class Intake {
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] bool is_fabric_drained() const { return !sources_[kFabric].has_more; }
   [[nodiscard]] Time drained_at(Socket socket) const;
+  [[nodiscard]] Time drained_of(CustomerId customer) const;
   [[nodiscard]] Load load() const;
 
   // For the datagrams that are control, in whichever queue they were put.
@@ -112,6 +115,7 @@ class Intake {
   Time overloaded_since_ = kNever;
   Time overloaded_at_{};  // the latest sign of it
   Time idle_at_{};
+  Time diverted_at_{};  // last
   Time pardon_at_{};
   HeavySenders senders_;
   std::vector<Diversion> diversions_;  // in force

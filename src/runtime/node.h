@@ -104,6 +104,9 @@ class Network {
   // The Node has been given every datagram that arrived before this time.
   [[nodiscard]] virtual Time drained_at(Socket /*socket*/) const { return now(); }
 
+  // The same for those of one customer from outside, which an overloaded node may have diverted.
+  [[nodiscard]] virtual Time drained_of(CustomerId /*customer*/) const { return drained_at(Socket::outside); }
+
   // How many datagrams this machine has dropped at the socket, either way.
   [[nodiscard]] virtual uint64_t overflows(Socket /*socket*/) const { return 0; }
 

@@ -72,6 +72,32 @@ TEST_F(BusyGates, ADrainMovesWhatFitsSaysWhyItWaitsAndGoesOnOnceTheLoadFalls) {
   EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
 }
 
+// The most terms that had been sent and not begun, at any one time in a host's drain.
+size_t most_terms_at_once(const std::set<std::string>& behind) {
+  TestSite site({.io_nodes = 2});
+  site.provision("acme", 200);
+  site.stage.behind = behind;
+  site.run_for(1s);
+  std::map<CustomerId, Epoch> unbegun;
+  size_t most = 0;
+  site.stage.on_assign = [&](const proto::Assign& order) {
+    if (behind.contains(order.term().members().gate().node()) || behind.empty())
+      unbegun[CustomerId{order.customer()}] = Epoch{order.term().members().epoch()};
+    std::erase_if(unbegun,
+                  [&](const auto& each) { return site.stage.running.at(each.first).epoch >= each.second; });
+    most = std::max(most, unbegun.size());
+  };
+  site.post("drain", {"host-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}, 60s));
+  site.stage.on_assign = {};
+  return most;
+}
+
+TEST(PaceOfTerms, AGateWhosePacketsWaitIsGivenOneAtATime) {
+  EXPECT_EQ(most_terms_at_once({"io-1"}), 1u);
+  EXPECT_GT(most_terms_at_once({}), 8u);
+}
+
 TEST_F(BusyGates, ADrainWaitsUnderTheNextLeaderToo) {
   site.post("drain", {"io-0"});
   site.run_for(10s);

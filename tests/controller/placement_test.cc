@@ -122,15 +122,14 @@ TEST(Placement, MovesNobodyForABurstOrForALoadThatAnyMachineCarries) {
   EXPECT_EQ(site.get("/v1/moves")["moves"], 0);
 }
 
-TEST(Placement, RelievesAGateThatIsNearlyFullAsSoonAsItSaysSo) {
+TEST(Placement, RelievesAGateAsSoonAsItSaysThatItIsBehind) {
   TestSite site({.io_nodes = 4, .hosts = 6});
   site.provision("branch", 60);
   const Names pair = sharing(site.customers(), "gate");
   const std::string gate = site.customer(pair[0])["gate"];
-  site.stage.measured_capacity_pps[gate] = 400'000;
-  site.stage.measured_under_load.insert(gate);
   site.run_for(5s);  // nothing moves to a node that has only just come up
   site.stage.packets_per_s = {{pair[0], 200'000}, {pair[1], 150'000}};
+  site.stage.behind.insert(gate);
   EXPECT_TRUE(site.within(1500ms, [&] { return site.customer(pair[1])["gate"] != gate; }));
   EXPECT_EQ(site.customer(pair[0])["gate"], gate);
 }

@@ -371,6 +371,8 @@ void ScriptedNode::report(bool complete) {
   if (all) labels_.forget_expired(now);
   if (complete) labels_.report(report);
   report.set_overloaded(stage_.overloaded.contains(self_.node));
+  report.set_has_late_packets(stage_.behind.contains(self_.node));
+  report.set_has_standing_queue(stage_.behind.contains(self_.node));
   if (stage_.measured_capacity_pps.contains(self_.node))
     report.set_measured_capacity_pps(stage_.measured_capacity_pps.at(self_.node));
   report.set_is_measured_under_load(stage_.measured_under_load.contains(self_.node));

@@ -50,6 +50,7 @@ struct Stage {
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
   std::set<std::string> overloaded;
+  std::set<std::string> behind;  // with their packets, but not for long enough to count as that
   std::map<std::string, uint64_t> measured_capacity_pps;
   std::set<std::string> measured_under_load;
   std::set<std::string> short_of_cpu;

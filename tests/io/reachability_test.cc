@@ -232,6 +232,18 @@ TEST(Reachability, ANodeThatIsFarBehindWithASwitchsTrafficHasNotLostThatSwitch) 
   EXPECT_TRUE(path.is_lost());
 }
 
+TEST(Reachability, NorHasOneThatIsSoFarBehindThatItDropsItAllUnread) {
+  Path path(2);
+  path.has_traffic = true;
+  path.run_for(3s);
+  const uint64_t version = path.node.version();
+  path.fall_behind_for(5s);
+  path.run_for(700ms);
+  path.has_traffic = false;
+  path.run_for(4s);
+  EXPECT_EQ(path.node.version(), version);
+}
+
 TEST(Reachability, TrafficFromASwitchHidesNoFaultOfTheWayThere) {
   Path path(2);
   path.has_traffic = true;
@@ -301,6 +313,22 @@ TEST(Reachability, RepliesThatAreLateOrThatThisNodeDropsMakeNoPathLossy) {
   for (int ms = 0; ms < 60'000; ++ms) {
     path.run_for(1ms);
     ASSERT_FALSE(path.is_poor_for(1));
+  }
+}
+
+TEST(Reachability, RepliesThatThisNodeDroppedMakeNoPathLossyWhenTheirRoutersAreNextAsked) {
+  Path path(32);
+  path.run_for(10s);
+  for (int overload = 0; overload < 5; ++overload) {
+    path.is_overflowing = true;
+    path.loss_back = 0.5;
+    path.run_for(3s);
+    path.is_overflowing = false;
+    path.loss_back = 0;
+    for (int ms = 0; ms < 10'000; ++ms) {
+      path.run_for(1ms);
+      ASSERT_FALSE(path.is_poor_for(1));
+    }
   }
 }
 

@@ -242,6 +242,10 @@ void Machine::run_at(Time when) {
 
 uint64_t Machine::overflows(runtime::Socket socket) const { return loop_ ? loop_->overflows(socket) : 0; }
 
+Time Machine::drained_of(CustomerId customer) const {
+  return loop_ ? loop_->intake().drained_of(customer) : Network::drained_of(customer);
+}
+
 Time Machine::control_drained_at() const {
   return loop_ ? loop_->intake().control_drained_at() : Network::control_drained_at();
 }

@@ -91,6 +91,7 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] Duration waited(const Datagram& datagram) const override;
   [[nodiscard]] Time drained_at(runtime::Socket socket) const override;
   [[nodiscard]] uint64_t overflows(runtime::Socket socket) const override;
+  [[nodiscard]] Time drained_of(CustomerId customer) const override;
   [[nodiscard]] Time control_drained_at() const override;
   [[nodiscard]] uint64_t control_overflows() const override;
   [[nodiscard]] runtime::Load load() const override;

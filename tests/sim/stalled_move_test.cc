@@ -206,6 +206,15 @@ INSTANTIATE_TEST_SUITE_P(Switches, OvertakenStandby, testing::Combine(testing::B
                                   (std::get<1>(test.param) ? "_new_gate" : "_same_gate");
                          });
 
+TEST_F(StalledMove, KeepsPacketsInOrderThoughTheOldGateIsFarBehindWithItsSocket) {
+  start_customers();
+  Machine& old_gate = holder_of("gate");
+  at_next(Ready{}, [&] { old_gate.leave_outside_unread_for(100ms); });
+  move_gate_to(holder_of("standby"));
+  timeline.run_for(1s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
+}
+
 class FloodedMove : public StalledMove {
  protected:
   void SetUp() override {

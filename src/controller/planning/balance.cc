@@ -16,12 +16,6 @@ constexpr size_t kMostAtOnce = 8;  // from one node
 // Three quarters of the difference may change sides, so that the last moves still gain something.
 bool narrows(int64_t moved, int64_t difference) { return 4 * moved <= 3 * difference; }
 
-// It is losing packets, or the next burst will make it.
-bool is_nearly_full(const Node& gate) {
-  return gate.overloaded ||
-         (gate.is_measured_under_load && 5 * gate.usage.load > 4 * gate.measured_capacity_pps);
-}
-
 bool is_pinned(const Customer& customer, const Node& node) {
   return node.name() ==
          (node.record.role == Role::io ? customer.record.chosen_gate : customer.config().preferred_host);
@@ -72,10 +66,12 @@ void Balance::tick(int64_t unix_s) {
   }
 }
 
-// These wait for no review, and for no patience.
+// These wait for no review, and for no patience. Only a gate's own word will do: after a sudden rise the
+// first to send its figures looks the busiest, and its customers would go to the one that truly is.
 void Balance::relieve_full_gates() {
   for (const auto& [name, node] : std::as_const(cell_.fleet).nodes()) {
-    if (node.record.role != Role::io || !node.in_service() || !is_nearly_full(node)) continue;
+    if (node.record.role != Role::io || !node.in_service() || !(node.has_standing_queue || node.overloaded))
+      continue;
     const LoadSpread spread = LoadSpread::of(Seat::gate, cell_.fleet);
     if (spread.is_excessive(node.usage.load)) relieve(node, {"", node.usage.load, spread.mean}, spread);
   }

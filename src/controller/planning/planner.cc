@@ -202,6 +202,14 @@ bool is_owner_pledged(const Customer& customer) {
   return report && Epoch{report->pledged_term()} == customer.active;
 }
 
+// It is losing its packets or its sessions where it is, or soon will.
+bool cannot_wait(const Customer& customer, const Fleet& fleet) {
+  return customer.relieved || std::ranges::any_of(customer.moves, [&](const auto& entry) {
+           const Node* from = fleet.find(entry.second.from);
+           return from && (from->leaving || from->paths.lost_switch_of(customer.config()));
+         });
+}
+
 void hand_over(Cell& cell, Customer& customer, Members members) {
   if (!missing_witnesses(customer, members.gate, cell.fleet).empty()) return;
   members.standby = choose_standby(customer, members, cell.fleet);
@@ -209,6 +217,8 @@ void hand_over(Cell& cell, Customer& customer, Members members) {
     cell.awaiting_trials.insert(customer.id);
     return;
   }
+  if (!cannot_wait(customer, cell.fleet) && !cell.pace.take_turn(cell.now(), customer, members, cell.fleet))
+    return;
   customer.needs_pledge = needs_owners_pledge(customer, members);
   if (customer.needs_pledge && !is_owner_pledged(customer)) return;
   if (has_lost_a_host(customer, cell.fleet)) ++cell.totals.repairs;
@@ -327,6 +337,7 @@ bool may_start_another(const Cell& cell) {
 }
 
 void call_next_in_line(Cell& cell) {
+  cell.pace.tick(cell.now(), cell.fleet, cell.to_plan);
   if (!may_start_another(cell)) return;
   cell.to_plan.merge(std::exchange(cell.failing_over, {}));
   for (size_t n = 0; n < kMostStarting && !cell.in_line.empty(); ++n)
@@ -358,6 +369,8 @@ void plan(Cell& cell, Customer& customer) {
   }
 
   keep_in(cell.starting, customer.id, is_starting(customer));
+  if (!customer.pending() && !customer.needs_pledge)
+    cell.pace.end_turn(customer.id, cell.fleet, cell.to_plan);
   keep_in(cell.moving, customer.id, is_moving(customer));
   keep_in(cell.recovering, customer.id, customer.recovering());
   cell.to_dispatch.insert(customer.id);

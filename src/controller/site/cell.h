@@ -10,6 +10,7 @@
 #include "controller/site/bypasses.h"
 #include "controller/site/incidents.h"
 #include "controller/site/switches.h"
+#include "controller/site/term_pace.h"
 #include "controller/store/ledger.h"
 
 namespace perch::controller {
@@ -110,6 +111,7 @@ struct Cell {
   std::set<CustomerId> starting;  // in a first term or one for a new standby, which has not begun but can
   std::set<std::pair<int64_t, CustomerId>> in_line;  // to be given one; by `place_in_line`
   std::set<CustomerId> failing_over;                 // planned at the next tick
+  TermPace pace;
 };
 
 }  // namespace perch::controller

@@ -430,6 +430,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.measured_capacity_pps =
       static_cast<int64_t>(std::min<uint64_t>(report.measured_capacity_pps(), UINT32_MAX));
   node.is_measured_under_load = report.is_measured_under_load();
+  node.has_late_packets = report.has_late_packets();
+  node.has_standing_queue = report.has_standing_queue();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
   if (const auto spent_us = node.counters.extract("cpu_us")) {
     constexpr uint64_t kMostUs = uint64_t{1} << 52;  // so that no difference can overflow

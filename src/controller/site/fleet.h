@@ -123,6 +123,8 @@ struct Node {
   CpuUse cpu;
   int64_t measured_capacity_pps = 0;
   bool is_measured_under_load = false;
+  bool has_late_packets = false;
+  bool has_standing_queue = false;
 
   uint32_t group = 0;      // see groups.h
   Wave wave = Wave::none;  // a hint, like `favoured`

@@ -136,9 +136,22 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   in_review_.push_back(&customer);
 }
 
-void Dispatcher::note_withheld(Customer& customer) {
+void Dispatcher::withhold(Time now, Customer& customer, const wire::Frame& frame) {
   has_had_its_share(customer);
   review(customer);
+  const size_t before = customer.merge->bytes();
+  if (before + customer.backlog.bytes() >= kMaxHeldBytesEach || held_bytes_ >= kMaxHeldBytes)
+    return drop(Drop::hold_overflow);
+  customer.merge->direct().push(now, frame);
+  held_bytes_ += customer.merge->bytes() - before;
+}
+
+void Dispatcher::let_go(Time now, Customer& customer, Backlog frames) {
+  if (frames.empty()) return;
+  if (customer.backlog.empty()) waiting_.push_back(&customer);
+  customer.backlog.append(std::move(frames));
+  customer.shed_from = SIZE_MAX;
+  watch_backlog(now, customer);
 }
 
 void Dispatcher::cancel_review(Customer& customer) {
@@ -212,7 +225,7 @@ void Dispatcher::on_sender_moved(Time /*now*/, Customer& customer, const wire::F
 }
 
 // The config may have changed while the frames waited.
-void Dispatcher::readmit(Customer& customer, const wire::FrameQueue& frames, auto visit) {
+void Dispatcher::readmit(Customer& customer, const Backlog::Block& frames, auto visit) {
   frames.for_each([&](const wire::Frame& frame) {
     const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
     const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
@@ -227,12 +240,11 @@ void Dispatcher::release_punted(Time now) {
       const bool useless = is_useless(now, *customer, customer->punted);
       if (!useless && (!has_way(*customer) || !takes_data(now, *customer))) return false;
       const Backlog::Block block = customer->punted.pop();
-      held_bytes_ -= block.frames.bytes();
-      readmit(*customer, block.frames,
-              [&](const Circuit& /*circuit*/, Plane plane, const wire::Frame& frame) {
-                if (useless) return drop(Drop::hold_overflow);
-                send_punted(now, *customer, plane, frame);
-              });
+      held_bytes_ -= block.bytes();
+      readmit(*customer, block, [&](const Circuit& /*circuit*/, Plane plane, const wire::Frame& frame) {
+        if (useless) return drop(Drop::hold_overflow);
+        send_punted(now, *customer, plane, frame);
+      });
     }
     return true;
   });
@@ -328,8 +340,9 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
-  is_far_behind_ = load_.is_overloaded && load_.is_behind &&
-                   now - network_.drained_at(runtime::Socket::outside) > kLongestSpell;
+  const Duration wait = load_.is_behind ? now - network_.drained_at(runtime::Socket::outside) : Duration{};
+  is_far_behind_ = load_.is_overloaded && wait > kLongestSpell;
+  has_been_late_ |= wait > fabric_.stretched(kLongestSpell);
   excuse_stall(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
   release_punted(now);
@@ -391,17 +404,18 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   }
 
   const Backlog::Block block = customer.backlog.pop();
-  held_bytes_ -= block.frames.bytes();
+  held_bytes_ -= block.bytes();
+  has_been_late_ |= load_.is_overloaded && customer.goes_by_table && now - block.since() > kLongestSpell;
   // A shed backlog is shortened by degrees, until its frames are in time and it has room for a handover.
   if (customer.shed_from != SIZE_MAX &&
-      (now - block.since > kLongestBurst || customer.shed_from > kMaxBytesBehindWindow))
-    customer.shed_from -= std::min(customer.shed_from, block.frames.bytes() / 8 * (useless ? 7 : 4));
+      (now - block.since() > kLongestBurst || customer.shed_from > kMaxBytesBehindWindow))
+    customer.shed_from -= std::min(customer.shed_from, block.bytes() / 8 * (useless ? 7 : 4));
   Backlog kept;  // a block can be more work than a whole window
-  readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
+  readmit(customer, block, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
     if (customer.goes_by_table)
       return plane == Plane::data ? tables_.add(customer, circuit, frame) : punt(now, customer, plane, frame);
-    plane == Plane::data && !takes_data(now, customer) ? kept.push(block.since, frame)
+    plane == Plane::data && !takes_data(now, customer) ? kept.push(block.since(), frame)
                                                        : pass_on(now, customer, plane, frame);
   });
   tables_.run(now);

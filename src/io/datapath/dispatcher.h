@@ -67,8 +67,9 @@ class Dispatcher final : private TableForwarder::Listener {
   void review(Customer& customer);
   void cancel_review(Customer& customer);
 
-  // For a data frame that has been read, and will be steered later.
-  void note_withheld(Customer& customer);
+  // A data frame waits in the customer's Merge, and later joins its backlog.
+  void withhold(Time now, Customer& customer, const wire::Frame& frame);
+  void let_go(Time now, Customer& customer, Backlog frames);
 
   // A table that outlives its hosts is of no use to a sender that cannot resolve its gateway. So while that
   // is in force and no owner is heard, the gate answers ARP and ND. Any other frame is ignored.
@@ -85,6 +86,10 @@ class Dispatcher final : private TableForwarder::Listener {
   // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
   Time poll(Time now);
 
+  // Whether frames have waited for this node's time for longer than a spell, since that was last taken.
+  [[nodiscard]] bool has_been_late() const { return has_been_late_; }
+  bool take_lateness() { return std::exchange(has_been_late_, false); }
+
   [[nodiscard]] bool refers_to(const Customer& customer) const {
     return !customer.backlog.empty() || !customer.punted.empty() || customer.awaits_review;
   }
@@ -99,7 +104,7 @@ class Dispatcher final : private TableForwarder::Listener {
   void release_punted(Time now);
   void finish_reviews(Time now);
   Time drained_at();
-  void readmit(Customer& customer, const wire::FrameQueue& frames, auto visit);
+  void readmit(Customer& customer, const Backlog::Block& frames, auto visit);
   bool takes_data(Time now, const Customer& customer);
   bool has_had_its_share(Customer& customer) const;
   void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
@@ -124,6 +129,7 @@ class Dispatcher final : private TableForwarder::Listener {
 
   runtime::Load load_;          // as of the last round
   bool is_far_behind_ = false;  // likewise
+  bool has_been_late_ = false;
   uint32_t spell_ = 0;
   Time ran_at_{};
   Time woke_at_{};  // from its last stall

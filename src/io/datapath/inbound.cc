@@ -329,8 +329,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   // too.
   const bool may_overtake = customer.merge && plane == Plane::data && customer.is_gate();
   if (!may_overtake) return dispatcher_.steer(now, customer, circuit, plane, frame);
-  customer.merge->hold(now, frame);
-  dispatcher_.note_withheld(customer);
+  dispatcher_.withhold(now, customer, frame);
 }
 
 void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term) {
@@ -426,44 +425,9 @@ void Inbound::on_opened(Time now, Customer& customer) {
   if (has_copies) customer.inspect_frames(customer.relayed_until);
 }
 
-void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {
-  if (customer.merge && ack.term == Epoch{}) customer.merge->on_answer();
-  if (!ack.handed_over || ack.term <= customer.inherited_term || customer.gate.epoch() != Epoch{}) return;
-  const auto old_gate = customer.gate.other_gate_of(ack.term);
-  if (!old_gate) return;
-  customer.inherited_term = ack.term;
-  customer.inherited_at = now;
-  if (customer.merge) return;
-  customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
-  customer.inspect_frames(now);
-  merging_.push_back(&customer);
-}
-
 Time Inbound::poll(Time now) {
   flooding_.sweep(now);
   return merge(now);
-}
-
-Time Inbound::merge(Time now) {
-  Time next = kNever;
-  std::erase_if(merging_, [&](Customer* customer) {
-    Merge& merge = *customer->merge;
-    if (merge.is_over(now)) {
-      merge.direct().for_each([&](const wire::Frame& frame) {
-        const Circuit* circuit = customer->attachment.find_circuit(frame.port.vni);
-        if (circuit == nullptr) return drop(Drop::wrong_circuit);
-        dispatcher_.steer(now, *customer, *circuit, Plane::data, frame);
-      });
-      dispatcher_.finish_group(now);
-      customer->merge.reset();
-      return true;
-    }
-    // A gate answers at once for a term that it does not run, and this one is no term at all.
-    if (merge.take_question()) fabric_.send(merge.old_gate(), customer->id, ownership::LeaveRequest{});
-    next = std::min(next, merge.ends_at());
-    return false;
-  });
-  return next;
 }
 
 }  // namespace perch::io

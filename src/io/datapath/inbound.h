@@ -70,7 +70,12 @@ class Inbound {
   // Another gate has handed over, by its own word or its owner's, or has answered a Merge's question.
   void on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack);
 
-  // Ends a round. Returns when to call it again.
+  // A Merge's question is a LeaveRequest for no term at all. It is answered at the end of a round, after the
+  // Dispatcher's.
+  void on_question(Time now, Customer& customer, const ownership::Process& new_gate);
+  void answer_questions(absl::FunctionRef<Time(CustomerId)> drained_at);
+
+  // Ends a round, before the Dispatcher. Returns when to call it again.
   Time poll(Time now);
 
   [[nodiscard]] uint64_t admitted() const { return admitted_; }
@@ -126,6 +131,7 @@ class Inbound {
   StraySample strays_;
   DuplicateFilter duplicates_;
   std::vector<Customer*> merging_;
+  std::vector<Customer*> questioned_;
   std::vector<CustomerId> unheeded_;
   absl::flat_hash_map<Ipv4Address, TokenBucket> announcements_;  // by core neighbour
   uint64_t admitted_ = 0;

@@ -25,6 +25,7 @@ struct HandoverState {
   };
 
   std::unique_ptr<Merge> merge;
+  std::optional<Merge::Question> question;
   BfdGrace bfd_grace;
   Epoch opened_in{};       // the term in which this node last became its gate
   uint32_t turns = 0;      // how often it has begun to collect the customer's frames

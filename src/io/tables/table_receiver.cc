@@ -226,7 +226,8 @@ void TableReceiver::owe_ack(Customer& customer) {
 bool TableReceiver::poll(Time now) {
   spent_at_once_ = 0;
   // While packets wait, one chunk in a round keeps the tables going.
-  const Cost slice = network_.load().is_behind ? kChunkCost : kSliceCost;
+  const runtime::Load load = network_.load();
+  const Cost slice = load.is_behind || load.is_overloaded ? kChunkCost : kSliceCost;
   for (Cost spent = 0; spent < slice && !queue_.empty(); queue_.pop_front()) {
     Customer& customer = *queue_.front();
     customer.table.is_queued = false;

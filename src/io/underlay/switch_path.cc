@@ -1,6 +1,7 @@
 #include "io/underlay/switch_path.h"
 
 #include "base/check.h"
+#include "ownership/timing.h"
 
 namespace perch::io {
 namespace {
@@ -163,7 +164,8 @@ void SwitchPath::on_reply(Time now, ProbedRouter& router, uint8_t address, std::
                           node::SocketWatch& socket) {
   if (address >= kProbeAddresses) return mtu_.on_padded_reply(router, address);
   const bool has_missed = router.misses() > 0;
-  const bool spans_outage = router.proven_at() < returned_at_;
+  const Time settled_from = router.proven_at();
+  const bool spans_outage = settled_from < returned_at_;
   const auto [was_awaited, settled, port] = router.take_reply(now, address, from);
   if (was_awaited && router.is_in_use) --count_.lost;
   if (was_awaited) heard_at_ = now;
@@ -171,7 +173,8 @@ void SwitchPath::on_reply(Time now, ProbedRouter& router, uint8_t address, std::
   if (from) router.is_echoed = false;  // ARP has been answered where echoes were not
   router.is_in_use = true;
   on_answer(now, router, socket);
-  if (settled->lost == 0 || !socket.has_overflowed(now)) {
+  // A loss shows only at that router's next turn, which among many is seconds later.
+  if (settled->lost == 0 || !(socket.has_overflowed(now) || socket.has_overflowed(settled_from))) {
     count_losses(now, *settled, spans_outage);
     if (port) ports_.note_trial(*port, settled->lost > 0);
   }
@@ -406,6 +409,8 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
   if (retries_ < kRetriesUntilUnknown || now < silent_from + kSilenceUntilDown / 3) return;
   // The replies may lie in this node's socket, or have found it full. If the node were then taken off the
   // switch, its load would go to the next. So it is excused for as long as frames still come from there.
+  // Those that it drops unread, for their age, may be such frames.
+  if (!socket.has_read_up_to(now - ownership::kExpiry)) traffic_at_ = now;
   const auto is_excused = [&](Time until) {
     return (retries_ < kRetriesWhileBehind || traffic_at_ + kHoldDown >= now) &&
            (!socket.has_read_up_to(until) || socket.has_overflowed(now));
