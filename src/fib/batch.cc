@@ -30,7 +30,7 @@ struct Passage {
   void begin(Memory memory) {
     const Root& root = memory.at<Root>(0);
     guess = guess_at(frame, packet);
-    if ((memory.at<Ref>(cache_slot(root, guess.own_mac)) & kHasNoEntries) != 0) guess.destination = 0;
+    if (!may_be_cached(memory, guess)) guess.destination = guess.pe = 0;
     prefetch(memory, cache_slot(root, cache_number(packet.vni)));
     for (const u32 key : {route_key(guess.destination), guess.pe})
       prefetch(memory, key != 0 ? cache_place(root, guess.own_mac, key).slot : 0);

@@ -59,12 +59,16 @@ PERCH_FIB_INLINE Ref guess_circuit(const Memory& memory, Guess guess, u64 vni) {
   return once(memory.template at<Ref>(cache_slot(memory.template at<Root>(0), number))) & ~kHasNoEntries;
 }
 
+// If not, the rounds would only add to the walk of the trie.
+template <class Memory>
+PERCH_FIB_INLINE bool may_be_cached(const Memory& memory, Guess guess) {
+  const Ref core = once(memory.template at<Ref>(cache_slot(memory.template at<Root>(0), guess.own_mac)));
+  return (core & kHasNoEntries) == 0;
+}
+
 template <class Memory>
 PERCH_FIB_INLINE void fetch_ahead(const Memory& memory, Guess guess, u64 vni, u32 lane) {
-  const Root& root = memory.template at<Root>(0);
-  const Ref core = once(memory.template at<Ref>(cache_slot(root, guess.own_mac)));
   const Ref circuit = guess_circuit(memory, guess, vni);
-  if ((core & kHasNoEntries) != 0) guess.destination = guess.pe = 0;
   const Ref group = guess_cached(memory, guess.own_mac, route_key(guess.destination));
   const Ref pe = guess_cached(memory, guess.own_mac, guess.pe);
   const CircuitRecord& in = memory.template at<CircuitRecord>(circuit);

@@ -34,8 +34,10 @@ PERCH_INLINED int admit(Context* context, DecisionWords* words) {
   if (!memory) return static_cast<int>(Verdict::punt);
   const InnerFrame<Context> frame{context};
   const fib::Guess guess = fib::guess_at(frame, packet_in(words));
-  perch_fetch_ahead(guess.own_mac << 1 | guess.is_labelled, guess.destination, guess.pe, packet_in(words).vni,
-                    packet_in(words).lane);
+  if (fib::may_be_cached(memory, guess)) {
+    perch_fetch_ahead(guess.own_mac << 1 | guess.is_labelled, guess.destination, guess.pe,
+                      packet_in(words).vni, packet_in(words).lane);
+  }
   fib::classify(memory, frame, packet_in(words));
   return static_cast<int>(fib::admit(memory, frame, packet_in(words)));
 }

@@ -34,6 +34,14 @@ constexpr Rate kAnnouncementRate{5, 2s};
 // By the group bit of its destination.
 bool is_multicast(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
 
+// Routers mark what they send to their neighbours as network control, and the tables would only hand it back.
+bool is_worth_offering(Bytes frame) {
+  const auto ethernet = wire::parse_ethernet(frame);
+  if (!ethernet || ethernet->payload.size() < 2 || frame.size() > wire::kMaxFrameBytes) return false;
+  return ethernet->type == wire::EtherType::mpls ||
+         wire::traffic_class_of(ethernet->payload) < wire::kNetworkControl;
+}
+
 bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
   const Circuit* circuit = attachment.find_circuit(frame.port.vni);
   const auto ethernet = wire::parse_ethernet(frame.bytes);
@@ -171,7 +179,7 @@ std::span<Inbound::Arrival> Inbound::take_transit(Time now, std::span<Arrival> g
     is_taken = false;
     Customer* customer = match.customer;
     if (customer != nullptr && customer->is_gate() && !customer->capture && !customer->bypass &&
-        now >= customer->relayed_until && frame.bytes.size() <= wire::kMaxFrameBytes)
+        now >= customer->relayed_until && is_worth_offering(frame.bytes))
       dispatcher_.offer(*customer, frame, is_taken);
   }
   dispatcher_.finish_group(now);
