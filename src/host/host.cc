@@ -7,6 +7,7 @@
 #include "host/host.h"
 
 #include "host/clears.h"
+#include "host/cpu_meter.h"
 #include "host/frame_path.h"
 #include "host/pings.h"
 #include "host/queries.h"
@@ -94,7 +95,6 @@ class Host final : public node::Member {
   void take_turn(Time start);
   int work_for(Time now, CustomerId id, int most_slices);
   void recover(Time now, CustomerId id, uint32_t allowance);
-  Duration take_cpu_time();
 
   Duration quantum_;  // of one customer's long work
   Channels channels_;
@@ -113,7 +113,7 @@ class Host final : public node::Member {
   uint32_t leaderless_share_ = 0;
   RpkiData rpki_{settings().rpki, surroundings_.rpki};
   Time awake_at_{};
-  Duration cpu_time_{};
+  CpuMeter cpu_;
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
 };
 
@@ -253,6 +253,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 Time Host::work(Time now, bool liveness_changed) {
   mind_pause(now);
   surroundings_.ticks.begin_round(now);
+  if (surroundings_.ticks.is_now() && settings().cpu_time) cpu_.calibrate(settings().cpu_time());
   surroundings_.is_leaderless = is_leaderless(now);
   recovery_.set_rate(surroundings_.is_leaderless ? leaderless_share_ : recovery_share_);
   if (rpki_.refresh() || liveness_changed) agenda_.wake(replicas_.ids());
@@ -275,15 +276,16 @@ Time Host::work(Time now, bool liveness_changed) {
 }
 
 void Host::attend_to_due(Time now) {
-  const auto& due = agenda_.take_due(now);
-  if (!due.empty()) take_cpu_time();
-  for (const CustomerId id : due) {
+  Time done_at = now;
+  for (const CustomerId id : agenda_.take_due(now)) {
     Replica* replica = replicas_.find(id);
     if (replica == nullptr) continue;
     replica->prefetch();
+    const Time began_at = done_at;
     take_queue(now, id, *replica);
     attend(now, id, *replica);
-    replica->charge(take_cpu_time());
+    done_at = network().now();
+    replica->charge(cpu_.part_of(done_at - began_at));
     if (!replica->may_go(now)) continue;
     replicas_.fsm(id).resign(now);
     forget(id);
@@ -317,7 +319,6 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
 }
 
 void Host::take_turn(Time start) {
-  take_cpu_time();
   Time now = network().now();
   // While packets keep the host busy, routing and the journal still get a third of it.
   const Duration since_last_turn = now - std::min(now, busy_since_);
@@ -360,7 +361,7 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
     done_at = network().now();
   } while (++slices < most_slices && done_at - now < quantum_ &&
            (copies ? replica.has_chunk_due(done_at) : replica.is_behind()));
-  const Duration cpu_time = take_cpu_time();
+  const Duration cpu_time = cpu_.part_of(done_at - now);
   if (!copies) replica.charge(cpu_time);
   scheduler_.charge(done_at, id, done_at - now, replica.limits().cpu_percent);
   return slices;
@@ -369,15 +370,10 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
 void Host::recover(Time now, CustomerId id, uint32_t allowance) {
   Replica& replica = *replicas_.find(id);
   const Suspect suspect(id);
+  const Time began_at = network().now();
   recovery_.charge(now, replica.work(now, recovery_.allow(allowance)));
   attend(now, id, replica);
-  replica.charge(take_cpu_time());
-}
-
-// Since the last call.
-Duration Host::take_cpu_time() {
-  const Duration before = std::exchange(cpu_time_, settings().cpu_time ? settings().cpu_time() : Duration{});
-  return cpu_time_ - before;
+  replica.charge(cpu_.part_of(network().now() - began_at));
 }
 
 void Host::measure(Metrics& metrics) {

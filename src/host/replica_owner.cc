@@ -116,7 +116,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
   const bool has_worked = std::exchange(has_worked_, false);
   const bool is_awaited = outbox_.on_written(now, batch) || has_worked;
-  if (!is_awaited || (host_.ticks.is_now() && !turns_.is_in_exchange(now))) feed_.let_head_wait();
+  if (!is_awaited || (host_.ticks.is_now() && turns_.is_calm(now))) feed_.let_head_wait();
   fsm_.on_wrote(batch);
 }
 

@@ -25,8 +25,8 @@ class Turns {
     // One change often comes by several sessions, as a withdrawal must by both reflectors.
     if (urgency == change && now >= std::exchange(quiet_at_, now + kQuiet)) first_change_at_ = now;
     const bool is_first_change = urgency == change && now < first_change_at_ + ownership::kHeartbeat;
-    if (urgency > change || is_first_change || is_in_exchange(now)) {
-      due_at_ = now;
+    if (urgency > change || is_first_change || now < exchange_until_) {
+      due_at_ = out_of_turn_at_ = now;
     } else {
       due_at_ = std::min(due_at_,
                          ticks.after(urgency == acknowledgement ? now + tcp::RoundTrip::kMinTimeout : now));
@@ -36,12 +36,16 @@ class Turns {
   void on_exchange(Time now) { exchange_until_ = now + kLongestRoundTrip; }
   void on_taken() { due_at_ = kNever; }
 
-  [[nodiscard]] bool is_in_exchange(Time now) const { return now < exchange_until_; }
+  // Nothing has gone out of turn since the last tick, so nobody is waiting for this one's answers.
+  [[nodiscard]] bool is_calm(Time now) const {
+    return now >= std::max(exchange_until_, out_of_turn_at_ + Ticks::kInterval);
+  }
   [[nodiscard]] Time due_at() const { return due_at_; }
 
  private:
   Time due_at_ = kNever;
   Time exchange_until_{};
+  Time out_of_turn_at_{};
   Time quiet_at_{};
   Time first_change_at_{};
 };

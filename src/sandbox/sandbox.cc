@@ -131,10 +131,12 @@ std::optional<Urgency> Sandbox::admit(Time now, const wire::Frame& frame, wire::
   using Kind = forwarding::Referral::Kind;
   const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, answer);
   if (referral.kind == Kind::control) {
-    const Urgency urgency = state_->queue.is_full() ? Urgency::exchange : urgency_of(frame.bytes);
+    const Urgency urgency = urgency_of(frame.bytes);
     if (urgency < Urgency::exchange) {
       state_->queue.push(now, frame);
-      return urgency;
+      if (!state_->queue.is_full()) return urgency;
+      take_queue(out);
+      return Urgency::other;
     }
     // Our TCP knows only the configured MTU. The host clamps our own SYNs as they leave.
     const size_t mtu = out.frames.path_mtu(frame.port.via);

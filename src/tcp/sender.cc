@@ -281,10 +281,13 @@ Range Sender::take_lost(Time now) {
 Sender::Piece Sender::piece(Range range, bool fresh) const {
   const Bytes rest = backlog_->bytes.bytes().subspan(range.begin - unacknowledged_);
   const size_t length = range.end - range.begin;
+  // A segment without PSH tells gates and hosts that an ACK is waited for. A short burst waits for none.
+  const bool is_short_burst =
+      queued() <= std::min({window_, congestion_window_, kInitialWindowSegments * mss_, capacity_ / 2});
   return {.sequence = range.begin,
           .payload = rest.first(std::min(length, rest.size())),
           .fin = length > rest.size(),
-          .push = length >= rest.size(),
+          .push = is_short_burst || length >= rest.size(),
           .fresh = fresh};
 }
 

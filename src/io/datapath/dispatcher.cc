@@ -40,27 +40,36 @@ constexpr Duration kLongestWaitForOrder = 10ms;  // in the socket; half of the d
 // At one host. A link's window is 8 ms of work, and a host that is 32 ms behind still counts as heard.
 constexpr uint32_t kWindowsAtOneHost = 4;
 
-// After a full segment, a SYN or a FIN. Where ACKs take longer, a beat adds little to their time.
+// After a SYN, a FIN or data that is not pushed. Where ACKs take longer, a beat adds little to their time.
 constexpr Duration kAcksAwaitedFor = 100ms;
 
 // A host takes the first change after a longer time than this at once, and others only at its tick.
 constexpr Duration kBusyFor = 1s;
 
-bool may_wait_for_beat(Time now, Customer& customer, const wire::Frame& frame) {
+// The bytes of its payload, if the frame is a segment.
+std::optional<size_t> note_segment(Time now, Customer& customer, Bytes frame) {
   constexpr uint8_t kAck = 0x10;
   constexpr uint8_t kPush = 0x08;
-  constexpr size_t kKeepaliveBytes = 19;
-  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto ethernet = wire::parse_ethernet(frame);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
-  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
+  if (!packet || packet->protocol != wire::Protocol::tcp) return std::nullopt;
   Reader in(packet->payload);
   in.take(12);  // ports and sequence numbers
   const size_t bytes = packet->payload.size() - (in.u8() >> 4) * size_t{4};
-  if ((in.u8() & ~kPush) != kAck || bytes >= Dispatcher::kBulkBytes) customer.bulk_at = now;
-  const bool is_change = bytes != 0 && bytes != kKeepaliveBytes;
+  const uint8_t flags = in.u8();
+  if (flags != (kAck | kPush) && (flags != kAck || bytes != 0)) customer.bulk_at = now;
+  return bytes;
+}
+
+bool may_wait_for_beat(Time now, Customer& customer, const wire::Frame& frame) {
+  constexpr size_t kKeepaliveBytes = 19;
+  const std::optional<size_t> bytes = note_segment(now, customer, frame.bytes);
+  if (!bytes) return false;
+  const bool is_change = bytes != 0U && bytes != kKeepaliveBytes;
   if (is_change && now >= std::exchange(customer.changed_at, now) + kBusyFor) customer.first_change_at = now;
   const bool is_first_change = is_change && now < customer.first_change_at + ownership::kHeartbeat;
-  return !is_first_change && now >= customer.bulk_at + kAcksAwaitedFor;
+  // Some senders push every segment of a table.
+  return !is_first_change && bytes < Dispatcher::kBulkBytes && now >= customer.bulk_at + kAcksAwaitedFor;
 }
 
 void watch_backlog(Time now, Customer& customer) {
@@ -270,6 +279,10 @@ void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wi
   if (plane == Plane::data && customer.steering == Kind::open && owes_lookups(customer))
     send_lookups(now, fabric_, customer, frame);
   pass_on(now, customer, plane, frame);
+}
+
+void Dispatcher::note_segment_sent(Time now, Customer& customer, Bytes frame) {
+  if (frame.size() >= kBulkBytes) note_segment(now, customer, frame);
 }
 
 void Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {

@@ -57,9 +57,7 @@ class Dispatcher final : private TableForwarder::Listener {
   void finish_group(Time now) { tables_.run(now); }
 
   static constexpr size_t kBulkBytes = 536;  // a full segment's at least
-  static void note_segment_sent(Time now, Customer& customer, Bytes frame) {
-    if (frame.size() >= kBulkBytes) customer.bulk_at = now;
-  }
+  static void note_segment_sent(Time now, Customer& customer, Bytes frame);
 
   void hold(Time now, Customer& customer, const wire::Frame& frame);
 
