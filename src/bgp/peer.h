@@ -22,6 +22,7 @@
 namespace perch::bgp {
 
 class Monitor;
+class NextHopPlaces;
 
 using routing::RestartedPe;
 using routing::SilentPe;
@@ -121,7 +122,9 @@ class Peer {
   void start_export_if_allowed(PeerContext& context);
   [[nodiscard]] bool can_send_updates(const routing::Table& table) const;
   [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
-  Effort send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling);
+  // Also to those of `by_id` that are owed the same.
+  Effort send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling,
+                      std::span<Peer* const> by_id);
   [[nodiscard]] const PublicRoutes* public_routes() const;  // if it is a border that is being sent routes
   void review_blackholes(const PublicRoutes& sibling);
   void send_end_of_rib(PeerContext& context);
@@ -207,6 +210,8 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
   [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
+  [[nodiscard]] size_t room_for_updates() const;
+  bool take_copy(Time now, MutableBytes messages, const NextHopPlaces& places);
   void start_refreshes(routing::Table& table);
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);

@@ -23,6 +23,11 @@ std::vector<routing::AsbrImports> imports_from_asbrs(const config::Router& route
 constexpr size_t kPullCost = 8;
 constexpr size_t kBytesForAPrefix = 128;  // to send this much costs as much as one prefix
 
+// The same for a copy of another peer's UPDATEs, and the most for all copies of one pull.
+constexpr size_t kCopyCost = 4;
+constexpr size_t kCopiedBytesForAPrefix = 512;
+constexpr size_t kMostForCopies = 1024;
+
 constexpr size_t kUsualBytesOfAPrefix = 16;  // with its share of an UPDATE
 
 bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
@@ -85,22 +90,44 @@ bool Peer::is_sent_only_public_routes() const {
   return is_reflector() && config_.router().customer.internet == config::Internet::gateway;
 }
 
-Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling) {
+// Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
+size_t Peer::room_for_updates() const {
+  return std::max(session_.established()->tcp().writable(), size_t{session_.settings().buffer_kb} << 8);
+}
+
+// It may overfill the room as much as a pull may.
+bool Peer::take_copy(Time now, MutableBytes messages, const NextHopPlaces& places) {
+  if (is_reflector() || !exporting_ || refreshes_.ipv4 || refreshes_.ipv6 ||
+      session_.established()->tcp().writable() == 0 || messages.size() > 2 * room_for_updates())
+    return false;
+  routing::ByFamily<IpAddress> next_hops;
+  for (const Family family : kFamilies) {
+    if (!places.has(family)) continue;
+    const std::optional<IpAddress> next_hop = config_.own_next_hop(family);
+    if (!next_hop) return false;
+    next_hops[family] = *next_hop;
+  }
+  for (const Family family : kFamilies) places.fill(messages, family, next_hops[family]);
+  if (!messages.empty()) session_.established()->write(now, messages);
+  return true;
+}
+
+Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling,
+                                std::span<Peer* const> by_id) {
   start_refreshes(context.table);
   const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
   const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
                                                config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
-  // Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
   routing::PullLimit pull_limit(limit);
-  pull_limit.bytes =
-      std::max(session_.established()->tcp().writable(), size_t{session_.settings().buffer_kb} << 8);
+  pull_limit.bytes = room_for_updates();
   pull_limit.cost = kPhaseCost;
   Buffer messages;
   messages.reserve(limit * kUsualBytesOfAPrefix);
   size_t prefixes = 0;
-  context.table.pull(id_, pull_limit, render, [&](const routing::Batch& batch) {
+  NextHopPlaces places;
+  const auto write_batch = [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
-                        next_hops[batch.family], tag);
+                        next_hops[batch.family], tag, &places);
     if (config_.is_border()) public_routes_.write(config_.router(), batch, sibling, messages);
     if (is_sent_only_public_routes()) {
       if (public_routes_.has_left_its_vpn()) writer.withdraw(batch.prefixes);
@@ -112,7 +139,23 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
     if (rd_choice_ == RdChoice::changing)
       UpdateWriter(messages, vpn(batch.family), {}, {configured_rd()}).withdraw(batch.prefixes);
     prefixes += batch.count;
-  });
+  };
+  size_t copies_cost = 0;
+  const auto share = [&](routing::PeerId other) {
+    Peer* peer = raw(other) < by_id.size() ? by_id[raw(other)] : nullptr;
+    if (peer == nullptr || copies_cost >= kMostForCopies || !peer->take_copy(context.now, messages, places))
+      return false;
+    copies_cost += kCopyCost + messages.size() / kCopiedBytesForAPrefix;
+    return true;
+  };
+  // Without a next hop of its own, a family's UPDATEs have no place for another's.
+  const bool may_share = !is_reflector() && (next_hops.ipv6.family == Family::ipv6 ||
+                                             !session_.established()->families().has(AfiSafi::ipv6));
+  context.table.pull(id_, pull_limit, render, write_batch,
+                     may_share ? std::optional<routing::Sharer>(share) : std::nullopt);
+  if (copies_cost != 0) {
+    for (const Family family : kFamilies) places.fill(messages, family, next_hops[family]);
+  }
   if (rd_choice_ == RdChoice::changing && !refreshes_.ipv4 && !refreshes_.ipv6 &&
       !context.table.has_updates(id_))
     rd_choice_ = RdChoice::by_address;
@@ -127,7 +170,7 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
-  return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
+  return {kPullCost + copies_cost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
 }
 
 // That release let an export policy raise our low preferences, kept all loops, and marked fewer routes.

@@ -108,6 +108,12 @@ uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
   const Cost until = table_.spent() + kPhaseCost;
   size_t cost = 0;
   size_t paced = 0;
+  absl::InlinedVector<Peer*, kPrefetchedPeers> by_id;
+  for (Peer& peer : peers_) {
+    if (peer.retired()) continue;
+    if (raw(peer.id()) >= by_id.size()) by_id.resize(raw(peer.id()) + 1);
+    by_id[raw(peer.id())] = &peer;
+  }
   for (size_t turn = 0; turn < peers_.size() && cost < kWriteBudget && table_.spent() < until; ++turn) {
     // With little allowance, the reflector that comes first must not always be the same one.
     if (paced != 0 && paced >= backbone_allowance) break;
@@ -115,7 +121,7 @@ uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
     Peer& peer = peers_[next_writer_];
     const size_t limit = is_paced(peer) ? std::min(kPullLimit, backbone_allowance - paced) : kPullLimit;
     if (limit != 0 && peer.can_send_updates(table_)) {
-      const Peer::Effort effort = peer.send_updates(context, limit, sibling_of(peer, peers_));
+      const Peer::Effort effort = peer.send_updates(context, limit, sibling_of(peer, peers_), by_id);
       cost += effort.cost;
       if (is_paced(peer)) paced += effort.prefixes;
     }

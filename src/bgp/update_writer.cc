@@ -74,6 +74,15 @@ void write_membership(Writer& out, config::Asn asn, config::ExtendedCommunity ta
 
 }  // namespace
 
+void NextHopPlaces::fill(MutableBytes messages, Family family, const IpAddress& next_hop) const {
+  for (const size_t offset : offsets_[family == Family::ipv6])
+    Writer(messages.subspan(offset)).bytes(next_hop.bytes());
+}
+
+void UpdateWriter::note_place(const uint8_t* next_hop) const {
+  if (places_ != nullptr) places_->add(family_of(kind_), static_cast<size_t>(next_hop - out_.data()));
+}
+
 void UpdateWriter::announce(Bytes attributes, Bytes prefixes) {
   PERCH_CHECK(attributes.size() <= kMaxAttributeBytes);
   announce_at_any_length(attributes, prefixes);
@@ -123,6 +132,7 @@ void UpdateWriter::announce_plain(Bytes attributes, Bytes& prefixes) {
   body.u8(raw(Type::next_hop));
   body.u8(4);
   body.u32(next_hop_.v4().value);
+  note_place(body.written().last(4).data());
   body.bytes(attributes.subspan(offset));
   write_nlri(body, kind_, fitted.prefixes, {}, 0);
 }
@@ -134,6 +144,7 @@ void UpdateWriter::announce_multiprotocol(Bytes attributes, Bytes& prefixes) {
   Writer body =
       add_multiprotocol_update(out_, Type::mp_reach, kind_, next_hop_bytes + fitted.bytes, attributes.size());
   write_next_hop_field(body, kind_, next_hop_);
+  note_place(body.written().last(next_hop_.bytes().size() + 1).data());
   write_nlri(body, kind_, fitted.prefixes, tag_.rd, raw(tag_.label) << 4 | kBottomOfStack);
   body.bytes(attributes);
 }

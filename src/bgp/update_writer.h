@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "bgp/message.h"
 #include "bgp/nlri.h"
 
@@ -8,12 +10,25 @@ namespace perch::bgp {
 // Leaves room for the lengths, the longest MP_REACH_NLRI header and one prefix.
 inline constexpr size_t kMaxAttributeBytes = kMaxMessageBytes - kHeaderBytes - 4 - 33 - 28;
 
+// Where UPDATEs have their next hops. Those are all that differs between routers that are sent the same routes.
+class NextHopPlaces {
+ public:
+  void add(Family family, size_t offset) { offsets_[family == Family::ipv6].push_back(offset); }
+  [[nodiscard]] bool has(Family family) const { return !offsets_[family == Family::ipv6].empty(); }
+  // It must be as long as the one that it replaces.
+  void fill(MutableBytes messages, Family family, const IpAddress& next_hop) const;
+
+ private:
+  std::array<absl::InlinedVector<size_t, 8>, 2> offsets_;
+};
+
 // Appends UPDATEs of one kind for one peer, as many as the prefixes need.
 class UpdateWriter {
  public:
   // A VPN route's `next_hop` may be of either family; `tag` matters only to such routes.
-  UpdateWriter(Buffer& out, AfiSafi kind, const IpAddress& next_hop, VpnTag tag = {})
-      : out_(out), kind_(kind), next_hop_(next_hop), tag_(tag) {}
+  UpdateWriter(Buffer& out, AfiSafi kind, const IpAddress& next_hop, VpnTag tag = {},
+               NextHopPlaces* places = nullptr)
+      : out_(out), kind_(kind), next_hop_(next_hop), tag_(tag), places_(places) {}
 
   // `attributes` are from encode_attributes(), and no longer than kMaxAttributeBytes. `prefixes` are packed.
   void announce(Bytes attributes, Bytes prefixes);
@@ -28,6 +43,7 @@ class UpdateWriter {
   };
 
   Fitted take_what_fits(Bytes& prefixes, size_t other_bytes) const;
+  void note_place(const uint8_t* next_hop) const;
   void announce_plain(Bytes attributes, Bytes& prefixes);
   void announce_multiprotocol(Bytes attributes, Bytes& prefixes);
   void withdraw_plain(Bytes& prefixes);
@@ -37,6 +53,7 @@ class UpdateWriter {
   AfiSafi kind_;
   IpAddress next_hop_;
   VpnTag tag_;
+  NextHopPlaces* places_;
 };
 
 void encode_end_of_rib(Buffer& out, AfiSafi kind);

@@ -77,4 +77,7 @@ struct PullLimit {
 // Must not call the table.
 using BatchSink = absl::FunctionRef<void(const Batch& batch)>;
 
+// Is told of another peer that is owed just the batches of a pull, and says whether it has been sent them.
+using Sharer = absl::FunctionRef<bool(PeerId peer)>;
+
 }  // namespace perch::routing

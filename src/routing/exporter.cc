@@ -20,6 +20,27 @@ constexpr Cost kReconcileCost = 60;
 
 constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 
+constexpr uint64_t kLeastChanges = 16;  // that are worth a pull of their own
+constexpr Cost kComparedPeerCost = 10;
+constexpr Cost kSharingPeerCost = 200;
+constexpr size_t kSharedBytesForACost = 8;
+
+bool reads_only_log(const Peer& peer) {
+  return peer.out.stretches.size() == 1 && !peer.feeding && peer.backlog.empty();
+}
+
+// By PeerId. Split horizon makes those changes differ for each of these.
+absl::InlinedVector<bool, 64> sources_of_changes(const TableState& table, uint64_t from, uint64_t to) {
+  absl::InlinedVector<bool, 64> sources(table.peers.size());
+  for (uint64_t number = from; number < to; ++number) {
+    for (const PathId path : {table.log[number].before, table.log[number].after}) {
+      const size_t source = raw(path != kNoPath ? table.paths.source_of(path).peer : kNoPeer);
+      if (source < sources.size()) sources[source] = true;
+    }
+  }
+  return sources;
+}
+
 }  // namespace
 
 // Ahead of a sweep the peer has the view of an earlier config, which must not judge what a later one has
@@ -51,6 +72,7 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
       backlog_(table.peer(peer).backlog),
       feed_(feed_of(table, peer)),
       limit_(limit),
+      read_until_(table.log.end()),
       stop_at_(table.spent + limit.cost),
       must_stop_at_(stop_at_ + limit.cost),
       render_(render),
@@ -78,6 +100,40 @@ void Exporter::run() {
   batcher_.finish();
 }
 
+void Exporter::run_for_all(Sharer share) {
+  const Peer& first = table_.peer(id_);
+  if (!reads_only_log(first)) return run();
+  const uint64_t from = out_.cursor;
+  const ByFamily<uint32_t> advertised = out_.advertised;
+  const auto is_alike = [&](const Peer& peer) {
+    return reads_only_log(peer) && peer.protocol == first.protocol &&
+           peer.out.stretches[0].digest == out_.stretches[0].digest && latest_view(peer.out) == latest_view(out_);
+  };
+  // Peers whose windows open at different times drift apart, so it stops where it meets one.
+  table_.spent += kComparedPeerCost * table_.peers.size();
+  for (const Peer& peer : table_.peers) {
+    if (from + kLeastChanges <= peer.out.cursor && peer.out.cursor < read_until_ && is_alike(peer))
+      read_until_ = peer.out.cursor;
+  }
+  run();
+  if (!reads_only_log(first)) return;
+
+  absl::InlinedVector<bool, 64> sources;
+  for (size_t index = 0; index < table_.peers.size(); ++index) {
+    Peer& peer = table_.peers[index];
+    if (&peer == &first || peer.out.cursor != from || !is_alike(peer)) continue;
+    if (sources.empty()) sources = sources_of_changes(table_, from, out_.cursor);
+    if (sources[raw(id_)]) return;
+    if (sources[index] || !share(PeerId(index))) continue;
+    table_.spent += kSharingPeerCost + batcher_.bytes() / kSharedBytesForACost;
+    peer.out.cursor = out_.cursor;
+    peer.out.overtaken_by = 0;
+    if (peer.out.cursor >= peer.out.revised_at) peer.out.backlog_laps_owed = 0;
+    for (const Family family : kFamilies)
+      peer.out.advertised[family] += out_.advertised[family] - advertised[family];
+  }
+}
+
 // A peer that reads only as fast as changes come never gets to the end of the log, and so not to its sweep or
 // feed. After two tables' worth, changes go by way of the backlog, which leaves half of each pull.
 bool Exporter::is_walk_overdue() const { return out_.overtaken_by > 2 * table_.entries.size() + kLogSlice; }
@@ -89,7 +145,7 @@ size_t Exporter::most_prefixes_at_once() const {
 void Exporter::read_log(size_t limit) {
   most_at_once_ = most_prefixes_at_once();
   size_t cost = 0;
-  for (size_t prefixes = 0; prefixes < limit && cost < kLogSlice && out_.cursor < table_.log.end();) {
+  for (size_t prefixes = 0; prefixes < limit && cost < kLogSlice && out_.cursor < read_until_;) {
     const Change& change = table_.log[out_.cursor++];
     ++cost;
     if (!concerns(table_, id_, change)) continue;

@@ -18,6 +18,8 @@ class Exporter {
   Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit);
 
   void run();
+  // The same, for this peer and for any that has its view and its place in the log.
+  void run_for_all(Sharer share);
 
  private:
   // A path through a view.
@@ -72,6 +74,7 @@ class Exporter {
   const PrefixMap& backlog_;
   Feed* feed_;
   PullLimit limit_;
+  uint64_t read_until_;  // in the log
   Cost stop_at_;
   Cost must_stop_at_;
   size_t most_at_once_ = 0;  // prefixes that send_whole() may put through the policy

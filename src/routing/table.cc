@@ -339,10 +339,12 @@ void Table::stop_export(PeerId id) {
 
 void Table::set_feeds_by_attributes(bool allowed) { state_->feeds_by_attributes = allowed; }
 
-void Table::pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink) {
+void Table::pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink,
+                 std::optional<Sharer> share) {
   if (!has_updates(peer)) return;
   const bool was_sweeping = state_->peer(peer).out.sweeping();
-  Exporter(*state_, peer, render, sink, limit).run();
+  Exporter exporter(*state_, peer, render, sink, limit);
+  share ? exporter.run_for_all(*share) : exporter.run();
   if (was_sweeping && !state_->peer(peer).out.sweeping()) state_->untidy |= state_->has_old_policies;
   free_what_was_read(*state_);
 }

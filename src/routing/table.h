@@ -164,7 +164,8 @@ class Table {
 
   // Gives `sink` the next batches, up to `limit`, which the peer is then taken to have. It looks
   // at a bounded number of routes, so it may give none though has_updates() stays true.
-  void pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink);
+  void pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink,
+            std::optional<Sharer> share = std::nullopt);
   [[nodiscard]] bool has_updates(PeerId peer) const;
   [[nodiscard]] bool is_sweeping(PeerId peer) const;  // a first feed, refresh or change of view is unfinished
 

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <optional>
-#include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "base/cost.h"
 #include "tcp/round_trip.h"
@@ -19,7 +20,7 @@ class Flight {
 
   [[nodiscard]] bool empty() const { return segments_.empty(); }
   [[nodiscard]] size_t size() const { return segments_.size(); }
-  [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(segments_); }
+  [[nodiscard]] size_t allocated_bytes() const { return segments_.capacity() > 1 ? allocated_size_of(segments_) : 0; }
   [[nodiscard]] uint64_t transmissions() const { return transmissions_; }
   [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
@@ -72,7 +73,7 @@ class Flight {
     return sent.fate == Fate::in_network && sent.number < newest_arrived_;
   }
 
-  std::vector<Sent> segments_;  // in sequence order
+  absl::InlinedVector<Sent, 1> segments_;  // in sequence order
   uint64_t transmissions_ = 0;
   uint64_t newest_arrived_ = 0;
   uint32_t in_network_bytes_ = 0;
