@@ -24,6 +24,21 @@ constexpr Duration kLeastTimeForATable = 3s;
 
 }  // namespace
 
+const Peer::Backbone& Peer::backbone() const {
+  static const Backbone kNone;
+  return backbone_ ? *backbone_ : kNone;
+}
+
+Peer::Backbone& Peer::edit_backbone() {
+  if (!backbone_) backbone_ = std::make_unique<Backbone>();
+  return *backbone_;
+}
+
+void Peer::rebind(const PeerConfig& config) {
+  config_ = config;
+  if (!is_reflector()) backbone_.reset();
+}
+
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
   if (retired()) return enrol(context, config);
   const PeerConfig before = std::exchange(config_, config);
@@ -79,12 +94,12 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   const Time last_heard = is_in_step ? channel->last_heard() : helper_.stale_since;
   // Another site's border keeps the promise by its own offer, so only a reflector's loss counts here.
   const auto relayed_until = [&](Ipv4Address pe) {
-    return std::ranges::binary_search(relayed_pes_, pe) ? relayed_until_ : kNever;
+    return std::ranges::binary_search(backbone().relayed_pes, pe) ? backbone().relayed_until : kNever;
   };
   for (const auto& [address, since, was_heard] : context.silent_pes) {
     const Time withdrawn_by = since + kWithdrawnWithin;
     const Time heard_at =
-        std::min(last_heard, context.now < withdrawn_by ? relayed_until(address) : relayed_until_);
+        std::min(last_heard, context.now < withdrawn_by ? relayed_until(address) : backbone().relayed_until);
     // It lives, and our probes do not reach it.
     if (!was_heard && heard_at >= withdrawn_by) continue;
     const Time due = was_heard ? withdrawn_by : std::min(withdrawn_by, context.now - kWaitForReflector);
@@ -173,7 +188,7 @@ void Peer::restart(PeerContext& context) {
   session_.start(context.now, &context.history);
   stop_export(context.table);
   helper_.on_down();
-  refused_ = {};
+  if (backbone_) backbone_->refused = {};
   has_sent_table_ = told_ = false;
   if (stale_until > context.now) {
     helper_.stale.inherit(routes(context), stale_until);
@@ -287,9 +302,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   set_bfd_down_in_restart(context, false);
   owes_end_of_rib_ = true;
   refused_next_hop_ = may_lack_loops_ = has_asked_to_pass_on_ = false;
-  relayed_until_ = passed_on_at_ = kNever;
-  relayed_pes_ = {};
-  lost_asbrs_ = {};
+  if (backbone_) *backbone_ = {std::move(backbone_->refused), std::move(backbone_->public_routes)};
   if (aged_pes_) {
     aged_pes_->forget_named();
     context.table.set_import_rules(id_, import_rules(context));
@@ -319,7 +332,7 @@ void Peer::expire_aged_pes(PeerContext& context) {
 void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) {
   stop_export(context.table);
   helper_.on_down();
-  refused_ = {};
+  if (backbone_) backbone_->refused = {};
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {

@@ -69,13 +69,13 @@ class Peer {
   // The config that it had must still exist.
   void configure(PeerContext& context, const PeerConfig& config);
   // After loading, for the config that it was saved with.
-  void rebind(const PeerConfig& config) { config_ = config; }
+  void rebind(const PeerConfig& config);
   [[nodiscard]] routing::ImportRules import_rules(const PeerContext& context) const;
   [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
   [[nodiscard]] const Vouching* vouching() const { return vouching_.get(); }
   [[nodiscard]] bool has_doubted_pes() const { return aged_pes_ && !aged_pes_->doubted().empty(); }
   [[nodiscard]] bool has_lost_asbr(Ipv4Address asbr) const {
-    return std::ranges::count(lost_asbrs_, asbr) != 0 && session_.established() != nullptr;
+    return std::ranges::count(backbone().lost_asbrs, asbr) != 0 && session_.established() != nullptr;
   }
   // Returns whether its import rules may have changed.
   bool set_dark_pes(const std::vector<Ipv4Address>& dark) { return aged_pes_ && aged_pes_->set_dark(dark); }
@@ -130,7 +130,7 @@ class Peer {
   void send_end_of_rib(PeerContext& context);
   // Asks a border, once in a session, to say when its peers have our table.
   void ask_to_pass_on(Time now);
-  [[nodiscard]] Time passed_on_at() const { return passed_on_at_; }
+  [[nodiscard]] Time passed_on_at() const { return backbone().passed_on_at; }
   [[nodiscard]] bool holds_queues(const routing::Table& table) const {
     return exporting_ && table.holds_queues(id_);
   }
@@ -159,7 +159,7 @@ class Peer {
   [[nodiscard]] bool awaits_end_of_rib() const { return !helper_.awaited.empty(); }
   [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;      // those that are not stale
   [[nodiscard]] bool is_closed_by_host() const { return is_closed_by_host_; }  // which was full
-  [[nodiscard]] const RefusedRoute* refused_route() const { return refused_.oldest(); }
+  [[nodiscard]] const RefusedRoute* refused_route() const { return backbone().refused.oldest(); }
   [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
   [[nodiscard]] bool fits(const routing::Table& table) const {
     return retired() ? session_.established() == nullptr : table.has_peer(id_);
@@ -171,8 +171,10 @@ class Peer {
             helper_.late_clients_until, stale_there_until_, resumed_after_, earlier_fault_, helper_.awaited,
             refreshes_, exporting_, owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_,
             overstepped_, has_sent_table_, told_);
-    archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
-    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, passed_on_at_, lost_asbrs_);
+    Backbone none;
+    Backbone& b = Archive::kLoading || backbone_ ? edit_backbone() : none;
+    archive(b.refused, b.public_routes, b.relayed_until, b.relayed_pes, rd_choice_);
+    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, b.passed_on_at, b.lost_asbrs);
     archive.advisory(vouching_.pointer());
     archive.require(!exporting_ || session_.established() != nullptr);
   }
@@ -182,6 +184,20 @@ class Peer {
 
   // The RD under which a reflector is sent our routes. It goes only forward; see leave_configured_rd().
   enum class RdChoice : uint8_t { configured, changing, by_address };
+
+  // What only a reflector has. A customer's routers are many, and would be a third larger with it.
+  struct Backbone {
+    RefusedRoutes refused;  // in this session
+    PublicRoutes public_routes;
+    std::vector<Ipv4Address> relayed_pes;  // in order; a border's routes by these are stale
+    std::vector<Ipv4Address> lost_asbrs;   // as a border has said in its latest session
+    // A border has heard no withdrawal of some routes since; see kRelaysStaleRoutes.
+    Time relayed_until = kNever;
+    Time passed_on_at = kNever;  // in this session
+  };
+
+  [[nodiscard]] const Backbone& backbone() const;
+  Backbone& edit_backbone();
 
   void enrol(PeerContext& context, const PeerConfig& config);
   void stop(PeerContext& context, const Notification& why, Time until);
@@ -234,16 +250,10 @@ class Peer {
   Boxed<Vouching> vouching_;  // once a border has vouched for any
   Boxed<AgedPes> aged_pes_;   // once a border has named any
   PeerCounters counters_;
-  RefusedRoutes refused_;  // in this session
-  PublicRoutes public_routes_;
-  std::vector<Ipv4Address> relayed_pes_;  // in order; a border's routes by these are stale
-  std::vector<Ipv4Address> lost_asbrs_;   // as a border has said in its latest session
-  Time relayed_until_ =
-      kNever;  // a border has heard no withdrawal of some routes since; see kRelaysStaleRoutes
+  Boxed<Backbone> backbone_;
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
   Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
   Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
-  Time passed_on_at_ = kNever;         // in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   RdChoice rd_choice_ = RdChoice::configured;
   bool exporting_ = false;

@@ -150,25 +150,26 @@ std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes bo
 // The border noticed its peer's silence a hold time late at most.
 void Peer::read_notices(PeerContext& context, Bytes body) {
   const Time now = context.now;
+  Backbone& notes = edit_backbone();
   const MembershipChanges changes = read_memberships(attributes_of(body)).value_or(MembershipChanges{});
   if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0) {
     context.table.note_lost_peer_of(id_);
-    relayed_until_ = kNever;
-    relayed_pes_ = {};
+    notes.relayed_until = kNever;
+    notes.relayed_pes = {};
     if (aged_pes_) aged_pes_->forget_named();
   }
   for (const Membership& membership : changes.withdrawn) {
     if (membership.target == notice(Notice::lost_asbr, subject_of(membership)))
-      std::erase(lost_asbrs_, subject_of(membership));
+      std::erase(notes.lost_asbrs, subject_of(membership));
   }
   for (const Membership& membership : changes.announced) {
     const Ipv4Address pe = subject_of(membership);
     if (membership.target == notice(Notice::lost_asbr, pe)) {
-      if (!has_lost_asbr(pe)) lost_asbrs_.push_back(pe);
+      if (!has_lost_asbr(pe)) notes.lost_asbrs.push_back(pe);
     } else if (membership.target == kRelaysStaleRoutes) {
       context.table.note_lost_peer_of(id_);
-      relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
-      relayed_pes_.clear();
+      notes.relayed_until = std::min(notes.relayed_until, now - kBordersLongestHold);
+      notes.relayed_pes.clear();
       if (aged_pes_) aged_pes_->forget_named();
     } else if (membership.target == notice(Notice::dead_routes, pe)) {
       context.dead_routes_since = std::min(context.dead_routes_since, now - pe.value * 1ms);
@@ -179,13 +180,13 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
       if (!vouching_) vouching_ = std::make_unique<Vouching>();
       context.has_vouched |= vouching_->add(now, pe);
     } else if (membership.target == notice(Notice::passed_on, {})) {
-      if (has_asked_to_pass_on_) passed_on_at_ = std::min(passed_on_at_, now);
+      if (has_asked_to_pass_on_) notes.passed_on_at = std::min(notes.passed_on_at, now);
     } else if (const auto aged = AgedPe::from(membership)) {
       if (!aged_pes_) aged_pes_ = std::make_unique<AgedPes>();
       aged_pes_->name(pe, now + aged->time_left, aged->is_doubted);
     } else if (membership.target == notice(Notice::stale_pe, pe) &&
-               !std::ranges::binary_search(relayed_pes_, pe)) {
-      relayed_pes_.insert(std::ranges::lower_bound(relayed_pes_, pe), pe);
+               !std::ranges::binary_search(notes.relayed_pes, pe)) {
+      notes.relayed_pes.insert(std::ranges::lower_bound(notes.relayed_pes, pe), pe);
     }
   }
 }
@@ -269,7 +270,7 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
       } while (taken < rest.size() && table.spent() < until && received_routes(table) <= limit);
       return taken;
     });
-    refused_.remove(via.rd, prefixes);
+    if (backbone_) backbone_->refused.remove(via.rd, prefixes);
     if (!is_kept) note_discarded(via, update.attributes, prefixes);
     if (context.monitor != nullptr)
       context.monitor->on_routes(*this, via, is_kept ? &update.attributes : nullptr, prefixes);
@@ -291,7 +292,7 @@ void Peer::note_discarded(const routing::Via& via, const routing::Attributes& at
   const auto& targets = customer.vpn.import_targets;
   const auto target = std::ranges::find_if(targets, is_carried);
   if (target == targets.end()) return;
-  refused_.add({.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target},
+  edit_backbone().refused.add({.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target},
                prefixes);
 }
 
@@ -300,7 +301,7 @@ void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& sli
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       return context.table.withdraw(id_, tag.rd, rest, allowance);
     });
-    refused_.remove(tag.rd, prefixes);
+    if (backbone_) backbone_->refused.remove(tag.rd, prefixes);
     if (context.monitor != nullptr) context.monitor->on_routes(*this, {.rd = tag.rd}, nullptr, prefixes);
   });
 }

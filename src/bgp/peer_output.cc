@@ -49,7 +49,7 @@ void Peer::start_export_if_allowed(PeerContext& context) {
   if (context.recovery.deferring() && channel->graceful() && earlier_fault_ == kNever) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   exporting_ = true;
-  public_routes_ = {};
+  if (backbone_) backbone_->public_routes = {};
 }
 
 bool Peer::can_send_updates(const routing::Table& table) const {
@@ -128,9 +128,9 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   const auto write_batch = [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag, &places);
-    if (config_.is_border()) public_routes_.write(config_.router(), batch, sibling, messages);
+    if (config_.is_border()) edit_backbone().public_routes.write(config_.router(), batch, sibling, messages);
     if (is_sent_only_public_routes()) {
-      if (public_routes_.has_left_its_vpn()) writer.withdraw(batch.prefixes);
+      if (backbone().public_routes.has_left_its_vpn()) writer.withdraw(batch.prefixes);
     } else if (batch.attributes.empty()) {
       writer.withdraw(batch.prefixes);
     } else {
@@ -159,14 +159,14 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   if (rd_choice_ == RdChoice::changing && !refreshes_.ipv4 && !refreshes_.ipv6 &&
       !context.table.has_updates(id_))
     rd_choice_ = RdChoice::by_address;
-  if (!context.table.has_updates(id_)) public_routes_.on_refreshed();
+  if (backbone_ && !context.table.has_updates(id_)) backbone_->public_routes.on_refreshed();
   if (config_.is_border() && !context.table.is_sweeping(id_) &&
-      public_routes_.is_presence_outdated(config_.router())) {
-    public_routes_.write_presence(
+      backbone().public_routes.is_presence_outdated(config_.router())) {
+    edit_backbone().public_routes.write_presence(
         config_.router(), config_.export_view(context.table, *session_.established()).rewrite, messages);
   }
   if (config_.is_border())
-    public_routes_.write_claims(config_.router(), !context.table.is_sweeping(id_), messages);
+    edit_backbone().public_routes.write_claims(config_.router(), !context.table.is_sweeping(id_), messages);
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
@@ -185,11 +185,11 @@ void Peer::reprocess_routes(PeerContext& context) {
 }
 
 const PublicRoutes* Peer::public_routes() const {
-  return exporting_ && config_.is_border() ? &public_routes_ : nullptr;
+  return exporting_ && config_.is_border() ? &backbone().public_routes : nullptr;
 }
 
 void Peer::review_blackholes(const PublicRoutes& sibling) {
-  if (public_routes_.take_refresh_request(sibling)) refreshes_ = {true, true};
+  if (edit_backbone().public_routes.take_refresh_request(sibling)) refreshes_ = {true, true};
 }
 
 bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const {
@@ -232,7 +232,7 @@ void Peer::Listener::on_route_refresh(AfiSafi kind) {
     peer_.refreshes_[family_of(kind)] = true;
     // A border that asks for our routes again has dropped some.
     peer_.has_asked_to_pass_on_ = false;
-    peer_.passed_on_at_ = kNever;
+    if (peer_.backbone_) peer_.backbone_->passed_on_at = kNever;
   }
 }
 
@@ -257,7 +257,7 @@ void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   if (!exporting_) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   const bool has_other_public_routes =
-      is_reflector() && public_routes_.configure(before.router(), config_.router());
+      is_reflector() && edit_backbone().public_routes.configure(before.router(), config_.router());
   for (const Family family : kFamilies) {
     if (has_other_public_routes) context.table.refresh(id_, family);
     const bool moved = config_.own_next_hop(family) != before.own_next_hop(family);
@@ -316,7 +316,7 @@ void Peer::update_vpn_imports(PeerContext& context, const config::Router& before
   const bool may_gain = judges_otherwise || !contains_all(old_targets, targets);
   const bool may_lose = judges_otherwise || !contains_all(targets, old_targets);
   if (may_gain || (may_lose && refused_route() != nullptr)) {
-    refused_ = {};  // those that are still refused will come again
+    edit_backbone().refused = {};  // those that are still refused will come again
     ask_for_routes_again(context);
   }
   if (may_lose && context.monitor != nullptr) context.monitor->start_afresh(*this);

@@ -102,7 +102,7 @@ Advertisement Peer::explain(const Prefix& prefix, const routing::Table& table) c
   }
   if (!removed.empty()) row.reason += "; vpn.backbone_filter removes " + removed;
   row.attributes = offer.attributes;
-  if (config_.is_border()) public_routes_.explain(config_.router(), prefix, row);
+  if (config_.is_border()) backbone().public_routes.explain(config_.router(), prefix, row);
   if (!is_sent_only_public_routes()) return row;
   row.attributes = std::exchange(row.public_copy, std::nullopt);
   if (!row.attributes) row.reason = "an Internet gateway sends its routes only to borders";
