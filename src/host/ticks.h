@@ -11,18 +11,20 @@ namespace perch::host {
 
 class Ticks {
  public:
-  // With the beats of gate, host and shadow, it must be under any peer's retransmission timeout.
+  // With the beats of gate, host and shadow, one must be under any peer's retransmission timeout, and two under
+  // that of a keepalive.
   static constexpr Duration kInterval = 50ms;
 
   Ticks() = default;
 
   // Ticks fall on the host's beat. Hosts take turns, so that their segments do not reach the gates at once.
   Ticks(Incarnation host, Time beat)
-      : first_(beat + ownership::kHeartbeat * (mix(~raw(host)) % (kInterval / ownership::kHeartbeat))) {}
+      : first_(beat + ownership::kHeartbeat * (mix(~raw(host)) % (2 * kInterval / ownership::kHeartbeat))) {}
 
-  [[nodiscard]] Time after(Time time) const {
-    return time == kNever ? kNever
-                          : time + (kInterval - ((time - first_) % kInterval + kInterval) % kInterval);
+  // With a `stride`, only one tick in so many counts.
+  [[nodiscard]] Time after(Time time, int stride = 1) const {
+    const Duration period = stride * kInterval;
+    return time == kNever ? kNever : time + (period - ((time - first_) % period + period) % period);
   }
 
   void begin_round(Time now) {

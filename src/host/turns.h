@@ -28,9 +28,14 @@ class Turns {
     if (urgency > change || is_first_change || now < exchange_until_) {
       due_at_ = out_of_turn_at_ = now;
     } else {
-      due_at_ = std::min(due_at_,
-                         ticks.after(urgency == acknowledgement ? now + tcp::RoundTrip::kMinTimeout : now));
+      const Duration wait = urgency == acknowledgement ? tcp::RoundTrip::kMinTimeout : 0s;
+      due_at_ = std::min(due_at_, tick_after(now + wait, ticks));
     }
+  }
+
+  // A customer that is quiet has only keepalives, and is served at every second tick.
+  [[nodiscard]] Time tick_after(Time time, const Ticks& ticks) const {
+    return ticks.after(time, time >= std::max(quiet_at_, exchange_until_) ? 2 : 1);
   }
 
   void on_exchange(Time now) { exchange_until_ = now + kLongestRoundTrip; }

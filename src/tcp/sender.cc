@@ -11,6 +11,7 @@ constexpr uint32_t kLeastWindowSegments = 4;
 constexpr uint16_t kDuplicateAckThreshold = 3;  // RFC 5681
 constexpr uint8_t kTailProbes = 2;
 constexpr uint8_t kWindowProbeDoublings = 4;
+constexpr size_t kKeepaliveBytes = 19;
 constexpr Duration kMinTailProbeTimeout = 10ms;
 
 }  // namespace
@@ -159,7 +160,10 @@ std::pair<Sender::Timer, Time> Sender::choose_timer(Time now) const {
         std::max({2 * round_trip_.smoothed(), round_trip_.upper_bound(), kMinTailProbeTimeout});
     if (wait < round_trip_.timeout()) return {Timer::tail_probe, now + wait};
   }
-  return {Timer::retransmission, now + round_trip_.timeout()};
+  // Its first wait is as long as other stacks' least, on which delayed ACKs rely.
+  const bool is_keepalive = queued() == kKeepaliveBytes && b.flight.transmissions() == 1;
+  const Duration least = is_keepalive ? 2 * RoundTrip::kMinTimeout : 0s;
+  return {Timer::retransmission, now + std::max(round_trip_.timeout(), least)};
 }
 
 void Sender::arm(Time now) {

@@ -35,6 +35,35 @@ TEST(Transfer, SendsFullSegmentsAndFewAcksOnACleanLink) {
   EXPECT_LT(link.server.segments_sent, link.client.segments_sent / 20);
 }
 
+TEST(Transfer, PushesEachSegmentOfAShortBurstButNotOfALongOne) {
+  for (const uint64_t bytes : {5000, 50'000}) {
+    Link link;
+    ASSERT_TRUE(link.establish());
+    int unpushed = 0;
+    link.drop = [&](const Packet& packet) {
+      const Segment segment = packet.segment();
+      unpushed += !segment.payload.empty() && (segment.header.flags & kPsh) == 0 ? 1 : 0;
+      return false;
+    };
+    link.client.to_write = bytes;
+    expect_intact(link, 1s);
+    EXPECT_EQ(unpushed == 0, bytes == 5000);
+  }
+}
+
+TEST(Transfer, WaitsLongerForTheAckOfALoneKeepalive) {
+  for (const uint64_t bytes : {19, 20}) {
+    Link link;
+    link.client.to_write = 1;
+    link.connect();
+    expect_intact(link, 1s);
+    link.faults.delay = 75ms;
+    link.client.to_write += bytes;
+    expect_intact(link, 1s);
+    EXPECT_EQ(link.client.tcp.retransmissions(), bytes == 19 ? 0 : 1);
+  }
+}
+
 TEST(Transfer, GoesOnInSmallerSegmentsWhenTheMtuFallsUnderThoseInFlight) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
