@@ -226,7 +226,6 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
   [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
-  [[nodiscard]] size_t room_for_updates() const;
   bool take_copy(Time now, MutableBytes messages, const NextHopPlaces& places);
   void start_refreshes(routing::Table& table);
   void update_export(PeerContext& context, const PeerConfig& before);

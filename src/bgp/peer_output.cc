@@ -90,15 +90,11 @@ bool Peer::is_sent_only_public_routes() const {
   return is_reflector() && config_.router().customer.internet == config::Internet::gateway;
 }
 
-// Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
-size_t Peer::room_for_updates() const {
-  return std::max(session_.established()->tcp().writable(), size_t{session_.settings().buffer_kb} << 8);
-}
-
-// It may overfill the room as much as a pull may.
+// It may fill the send buffer twice over, as a pull may. So it stays with the others though its ACKs come later.
 bool Peer::take_copy(Time now, MutableBytes messages, const NextHopPlaces& places) {
-  if (is_reflector() || !exporting_ || refreshes_.ipv4 || refreshes_.ipv6 ||
-      session_.established()->tcp().writable() == 0 || messages.size() > 2 * room_for_updates())
+  if (is_reflector() || !exporting_ || refreshes_.ipv4 || refreshes_.ipv6) return false;
+  const tcp::Connection& tcp = session_.established()->tcp();
+  if (!tcp.connected() || tcp.unacknowledged() + messages.size() > size_t{session_.settings().buffer_kb} << 10)
     return false;
   routing::ByFamily<IpAddress> next_hops;
   for (const Family family : kFamilies) {
@@ -118,8 +114,10 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
   const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
                                                config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
+  // Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
   routing::PullLimit pull_limit(limit);
-  pull_limit.bytes = room_for_updates();
+  pull_limit.bytes =
+      std::max(session_.established()->tcp().writable(), size_t{session_.settings().buffer_kb} << 8);
   pull_limit.cost = kPhaseCost;
   Buffer messages;
   messages.reserve(limit * kUsualBytesOfAPrefix);
