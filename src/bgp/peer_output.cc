@@ -90,12 +90,14 @@ bool Peer::is_sent_only_public_routes() const {
   return is_reflector() && config_.router().customer.internet == config::Internet::gateway;
 }
 
-// It may fill the send buffer twice over, as a pull may. So it stays with the others though its ACKs come later.
+// If it keeps up with reading, its send buffer may be filled twice over, as by a pull. So it stays with the
+// others though its ACKs come later.
 bool Peer::take_copy(Time now, MutableBytes messages, const NextHopPlaces& places) {
   if (is_reflector() || !exporting_ || refreshes_.ipv4 || refreshes_.ipv6) return false;
   const tcp::Connection& tcp = session_.established()->tcp();
-  if (!tcp.connected() || tcp.unacknowledged() + messages.size() > size_t{session_.settings().buffer_kb} << 10)
-    return false;
+  const size_t send_buffer = size_t{session_.settings().buffer_kb} << 9;
+  const size_t room = tcp.unread_by_peer() < send_buffer / 2 ? 2 * send_buffer : send_buffer;
+  if (!tcp.connected() || tcp.unacknowledged() + messages.size() > room) return false;
   routing::ByFamily<IpAddress> next_hops;
   for (const Family family : kFamilies) {
     if (!places.has(family)) continue;

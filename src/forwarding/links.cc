@@ -405,9 +405,23 @@ size_t Links::ways_to_peer(const Interface& on, const IpAddress& peer) const {
 }
 
 Time Links::next_deadline() const {
+  return started_ ? std::min(neighbours_.next_deadline(), next_urgent_deadline()) : kNever;
+}
+
+Time Links::next_urgent_deadline() const {
   if (!started_) return kNever;
-  return std::min({neighbours_.next_deadline(), bfd_at_, advertiser_.next_deadline(),
+  return std::min({neighbours_.next_urgent_deadline(), bfd_at_, advertiser_.next_deadline(),
                    gateways_.next_deadline(*interfaces_)});
+}
+
+bool Links::is_routine_reply(const wire::Frame& frame) const {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || ethernet->type != wire::EtherType::arp) return false;
+  const auto arp = wire::parse_arp(ethernet->payload);
+  if (!arp || arp->operation != wire::ArpOperation::reply) return false;
+  const Neighbour* known = find_neighbour(frame.port.vni, IpAddress::from(arp->sender));
+  return known != nullptr && known->resolved && known->unanswered == 1 && known->mac == arp->sender_mac &&
+         known->via == frame.port.via;
 }
 
 void Links::resume(Time now) {

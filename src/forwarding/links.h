@@ -75,6 +75,9 @@ class Links {
   void inherit(Time now, std::span<const fib::Neighbour> neighbours);
   void poll(Time now, wire::FrameSink& out, LinkListener& listener);
   [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] Time next_urgent_deadline() const;
+  // Whether the frame only answers a routine request, from a neighbour that is where it was.
+  [[nodiscard]] bool is_routine_reply(const wire::Frame& frame) const;
 
   // After poll(). As in Neighbours.
   std::optional<std::vector<routing::DeadNextHop>> take_dead_next_hops() {

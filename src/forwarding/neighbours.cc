@@ -468,6 +468,12 @@ void Neighbours::announce_changes(Time now, const Interfaces& after) {
   changed_ = std::move(circuits);
 }
 
+// A request that has been rounded up is routine, and so is the next one however late within a tick it left.
+Time Neighbours::next_urgent_deadline() const {
+  const bool is_routine = ask_at_ == kNever || ask_at_ == round_up(ask_at_);
+  return std::min(is_routine ? kNever : ask_at_, announce_at_);
+}
+
 void Neighbours::poll(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop) {
   if (announce_at_ <= now) announce_slice(now, out);
   if (ask_at_ <= now) ask_those_due(now, out, is_bgp_next_hop);

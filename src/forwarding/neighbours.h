@@ -122,6 +122,7 @@ class Neighbours {
   using IsBgpNextHop = absl::FunctionRef<bool(const routing::Adjacency&)>;
   void poll(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   [[nodiscard]] Time next_deadline() const { return std::min(ask_at_, announce_at_); }
+  [[nodiscard]] Time next_urgent_deadline() const;  // without the routine requests
 
   [[nodiscard]] const Neighbour* find(const Interface& on, const IpAddress& address) const {
     const std::vector<Neighbour>& table = tables_[on.index];

@@ -28,12 +28,14 @@ class ControlPlane {
     return border_ ? action(std::as_const(*border_)) : action(speaker_);
   }
 
-  [[nodiscard]] Time next_deadline() const { return std::min(links_deadline(), bgp_deadline()); }
+  [[nodiscard]] Time next_deadline() const {
+    return std::min({links_.next_deadline(), probes_deadline(), bgp_deadline()});
+  }
 
-  // Without the timers of TCP and BGP, but with what they have yet to send.
+  // Without routine requests to neighbours and the timers of TCP and BGP, but with what those have yet to send.
   [[nodiscard]] Time next_urgent_deadline() const {
     const Time of_bgp = bgp_deadline();
-    return std::min(links_deadline(), of_bgp <= progress_.time ? of_bgp : kNever);
+    return std::min({links_.next_urgent_deadline(), probes_deadline(), of_bgp <= progress_.time ? of_bgp : kNever});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
@@ -99,8 +101,8 @@ class ControlPlane {
  private:
   class Step;
 
-  [[nodiscard]] Time links_deadline() const {
-    return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
+  [[nodiscard]] Time probes_deadline() const {
+    return std::min({last_words_.empty() ? kNever : last_words_.front().due_at,
                      links_.pes().next_deadline(table_.remote_pes()), table_.ping_at(),
                      links_.doubted_pes().next_deadline(speaker_.has_doubted_pes())});
   }

@@ -131,7 +131,8 @@ std::optional<Urgency> Sandbox::admit(Time now, const wire::Frame& frame, wire::
   using Kind = forwarding::Referral::Kind;
   const forwarding::Referral referral = state_->forwarder.on_frame(state_->clock(now), frame, answer);
   if (referral.kind == Kind::control) {
-    const Urgency urgency = urgency_of(frame.bytes);
+    Urgency urgency = urgency_of(frame.bytes);
+    if (urgency == Urgency::other && links().is_routine_reply(frame)) urgency = Urgency::keepalive;
     if (urgency < Urgency::exchange) {
       state_->queue.push(now, frame);
       if (!state_->queue.is_full()) return urgency;
