@@ -211,6 +211,7 @@ class Replica final : public ownership::ReplicaControl {
   Time go_by_ = kNever;
   bool shut_down_ = false;
   bool only_segments_wait_ = false;  // for the shadow, as of the last serve()
+  bool has_work_of_tick_ = false;    // that is left over
   bool has_worked_ = false;          // since the last batch
 
   std::unique_ptr<sandbox::Counts> tallied_;  // while it is the owner

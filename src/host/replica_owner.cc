@@ -116,7 +116,13 @@ void Replica::write_journal(Time now, bool with_counters) {
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
   const bool has_worked = std::exchange(has_worked_, false);
   const bool is_awaited = outbox_.on_written(now, batch) || has_worked;
-  if (!is_awaited || (host_.ticks.is_now() && turns_.is_calm(now))) feed_.let_head_wait();
+  const bool has_work = sandbox()->has_work(true);
+  // On a slow machine a tick's work takes several rounds.
+  const bool is_of_tick = turns_.is_calm(now) && (host_.ticks.is_now() || has_work_of_tick_);
+  has_work_of_tick_ = is_of_tick && has_work;
+  // As when a probe's answer has taken the keepalives that were queued along.
+  const bool is_routine = !has_worked && !has_work && !turns_.is_in_exchange(now);
+  if (!is_awaited || is_of_tick || is_routine) feed_.let_head_wait();
   fsm_.on_wrote(batch);
 }
 

@@ -25,7 +25,7 @@ class Turns {
     // One change often comes by several sessions, as a withdrawal must by both reflectors.
     if (urgency == change && now >= std::exchange(quiet_at_, now + kQuiet)) first_change_at_ = now;
     const bool is_first_change = urgency == change && now < first_change_at_ + ownership::kHeartbeat;
-    if (urgency > change || is_first_change || now < exchange_until_) {
+    if (urgency > change || is_first_change || is_in_exchange(now)) {
       due_at_ = out_of_turn_at_ = now;
     } else {
       const Duration wait = urgency == acknowledgement ? tcp::RoundTrip::kMinTimeout : 0s;
@@ -45,6 +45,7 @@ class Turns {
   [[nodiscard]] bool is_calm(Time now) const {
     return now >= std::max(exchange_until_, out_of_turn_at_ + Ticks::kInterval);
   }
+  [[nodiscard]] bool is_in_exchange(Time now) const { return now < exchange_until_; }
   [[nodiscard]] Time due_at() const { return due_at_; }
 
  private:

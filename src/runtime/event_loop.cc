@@ -86,7 +86,7 @@ void EventLoop::run(Node& node) {
 
     is_control_round_ = false;
     deadline = node.poll();
-    if (streams_.flush()) deadline = std::min(deadline, polled_at);
+    if (streams_.flush(/*has_more_work=*/deadline <= polled_at)) deadline = std::min(deadline, polled_at);
     if (deadline <= polled_at) is_control_round_ = false;  // work is left over
     const Time ended_at = now();
     rest_of_round = ended_at - read_at;

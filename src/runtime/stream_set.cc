@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "runtime/round.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
 
@@ -127,6 +128,8 @@ void StreamSet::send(StreamId id, Bytes message, bool is_hurried) {
   if (backlog > kMaxBacklogBytes || message.size() > kMaxMessageBytes)
     return end(id, *connection, CloseReason::lost);
   if (backlog == 0 && !connection->awaits_room) unflushed_.push_back(id);
+  if (is_hurried || backlog == 0)
+    connection->may_wait_until = is_hurried ? Time{} : monotonic_now() + kLongestUnhurriedWait / 4;
   connection->stream.queue(message);
   connection->bell.on_queued(is_hurried);
 }
@@ -200,17 +203,20 @@ void StreamSet::update_events(StreamId id, const Connection& connection) {
                  connection.awaits_room ? input | EPOLLOUT : input);
 }
 
-bool StreamSet::flush() {
+bool StreamSet::flush(bool has_more_work) {
   dismiss_strangers();
   stop_heeding();
   bool made_room = false;
-  for (const StreamId id : unflushed_) {
+  const Time now = has_more_work ? monotonic_now() : kNever;
+  std::erase_if(unflushed_, [&](StreamId id) {
     Connection* connection = find(id);
-    if (connection == nullptr || connection->ended) continue;
-    made_room |= connection->stream.backlog() >= kNotableBacklogBytes;
+    if (connection == nullptr || connection->ended) return true;
+    const bool is_notable = connection->stream.backlog() >= kNotableBacklogBytes;
+    if (now < connection->may_wait_until && !is_notable) return false;
+    made_room |= is_notable;
     write(id, *connection);
-  }
-  unflushed_.clear();
+    return true;
+  });
   return made_room;
 }
 

@@ -57,7 +57,8 @@ class StreamSet {
   void deliver(Node& node, Time until);
 
   // Returns whether it wrote so much that a sender may have been waiting for the backlog to shrink.
-  bool flush();
+  // If another round follows at once, a few unhurried messages wait a little for those that it may add.
+  bool flush(bool has_more_work = false);
 
   [[nodiscard]] bool has_deliveries() const { return !turns_.empty(); }
 
@@ -73,6 +74,7 @@ class StreamSet {
     bool has_turn = false;
     bool awaits_room = false;  // the Poller says when to write
     std::optional<CloseReason> ended;
+    Time may_wait_until{};  // what it has queued
   };
 
   StreamId add(Descriptor socket, Endpoint peer, SSL_CTX* context, bool connecting);

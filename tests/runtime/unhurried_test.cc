@@ -161,6 +161,21 @@ TEST_F(UnhurriedStream, NobodyRingsOnAStreamWithNoSuchMessage) {
   EXPECT_TRUE(a.rings.empty() && b.rings.empty());
 }
 
+TEST_F(UnhurriedStream, ANodeWithMoreWorkKeepsOnlyWhatIsUnhurriedAndNotForLong) {
+  a.streams.send(a.stream, bytes_of("later"), /*is_hurried=*/false);
+  a.streams.send(a.stream, bytes_of("now"), /*is_hurried=*/true);
+  a.streams.flush(/*has_more_work=*/true);
+  EXPECT_EQ(a.streams.backlog(a.stream), 0);
+
+  const Time began_at = monotonic_now();
+  a.streams.send(a.stream, bytes_of("last"), /*is_hurried=*/false);
+  while (a.streams.backlog(a.stream) != 0 && monotonic_now() < began_at + 5s)
+    a.streams.flush(/*has_more_work=*/true);
+  EXPECT_GT(monotonic_now() - began_at, 4ms);
+  settle();
+  EXPECT_THAT(b.messages, ElementsAre("later", "now", "last"));
+}
+
 TEST_F(UnhurriedStream, WakesEitherEndOnlyForWhatIsHurried) {
   introduce_bells();
   for (const auto& [from, to] : {std::pair{&a, &b}, {&b, &a}}) {
