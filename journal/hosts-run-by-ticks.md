@@ -55,6 +55,8 @@ BIRD, FRR, GoBGP and OpenBGPD kept their sessions with MD5 and a hold time of 3 
 
 ## What is left
 
+[A later entry](less-for-each-event.md) takes this up.
+
 The wrong guess was that ticks would leave mostly protocol work. The profile of the whole site at rest is flat. Sockets, TLS and seals are about 45%, the owner's visits to cold sandboxes 35%, and replay 6%.
 A sandbox gets ten keepalives a second, so at a tick it seldom has two.
 
