@@ -95,6 +95,7 @@ class Host final : public node::Member {
   void take_turn(Time start);
   int work_for(Time now, CustomerId id, int most_slices);
   void recover(Time now, CustomerId id, uint32_t allowance);
+  Time charge_since(Time began_at, Replica& replica);
 
   Duration quantum_;  // of one customer's long work
   Channels channels_;
@@ -281,11 +282,9 @@ void Host::attend_to_due(Time now) {
     Replica* replica = replicas_.find(id);
     if (replica == nullptr) continue;
     replica->prefetch();
-    const Time began_at = done_at;
     take_queue(now, id, *replica);
     attend(now, id, *replica);
-    done_at = network().now();
-    replica->charge(cpu_.part_of(done_at - began_at));
+    done_at = charge_since(done_at, *replica);
     if (!replica->may_go(now)) continue;
     replicas_.fsm(id).resign(now);
     forget(id);
@@ -370,10 +369,18 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
 void Host::recover(Time now, CustomerId id, uint32_t allowance) {
   Replica& replica = *replicas_.find(id);
   const Suspect suspect(id);
-  const Time began_at = network().now();
+  const Time began_at = settings().cpu_time ? network().now() : now;
   recovery_.charge(now, replica.work(now, recovery_.allow(allowance)));
   attend(now, id, replica);
-  replica.charge(cpu_.part_of(network().now() - began_at));
+  charge_since(began_at, replica);
+}
+
+// Returns the time up to which it has charged.
+Time Host::charge_since(Time began_at, Replica& replica) {
+  if (!settings().cpu_time) return began_at;
+  const Time now = network().now();
+  replica.charge(cpu_.part_of(now - began_at));
+  return now;
 }
 
 void Host::measure(Metrics& metrics) {
