@@ -70,6 +70,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [hosts-run-by-ticks](hosts-run-by-ticks.md) | Small segments wait for a tick that all of a host's customers share, and a shadow acknowledges batches before it replays them. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
 | [internet-access](internet-access.md) | Public prefixes are copies of a customer's UPDATEs under a second RD and label, and two checks on packets keep its private addresses private. |
+| [less-for-each-event](less-for-each-event.md) | Borders and busy customers keep to the tick, a quiet customer is served at every second one, and routers with one view share their UPDATEs. |
 | [multihop-ebgp](multihop-ebgp.md) | A multihop peer and its next hops are resolved by connected and static routes only, when a route is imported. A link-local address that several circuits have comes with its circuit's name. |
 | [next-hop-tracking](next-hop-tracking.md) | When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder. |
 | [origin-validation](origin-validation.md) | Each host loads the RPKI's data itself, on a second thread. An owner writes its verdicts into the journal, and routes keep them while there is no data. |

@@ -34,8 +34,6 @@ Each pair ran side by side, once, with 200 customers at peak and 400 at rest. Th
 **The price.** A busy border now adds up to a tick to a route's way: 139 ms at 99%, for 115. A keepalive's ACK can take 140 ms, so Perch waits 200 ms before it first repeats one, as Linux does.
 Release 0.2.1 waits 100 ms until it has measured the longer time. A dead neighbour is found up to 100 ms later.
 
-WHOLE
-
 ## Tables
 
 **Shared pulls gain little in `fanout` on four cores.** There the 28 receivers share a core and drift apart, and peers share a pull only at the same place in the log.

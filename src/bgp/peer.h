@@ -174,7 +174,8 @@ class Peer {
     Backbone none;
     Backbone& b = Archive::kLoading || backbone_ ? edit_backbone() : none;
     archive(b.refused, b.public_routes, b.relayed_until, b.relayed_pes, rd_choice_);
-    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, b.passed_on_at, b.lost_asbrs);
+    archive.advisory(aged_pes_.pointer(), may_lack_loops_, has_asked_to_pass_on_, b.passed_on_at,
+                     b.lost_asbrs);
     archive.advisory(vouching_.pointer());
     archive.require(!exporting_ || session_.established() != nullptr);
   }

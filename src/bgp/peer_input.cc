@@ -292,8 +292,8 @@ void Peer::note_discarded(const routing::Via& via, const routing::Attributes& at
   const auto& targets = customer.vpn.import_targets;
   const auto target = std::ranges::find_if(targets, is_carried);
   if (target == targets.end()) return;
-  edit_backbone().refused.add({.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target},
-               prefixes);
+  edit_backbone().refused.add(
+      {.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target}, prefixes);
 }
 
 void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice) {

@@ -10,7 +10,8 @@ namespace perch::bgp {
 // Leaves room for the lengths, the longest MP_REACH_NLRI header and one prefix.
 inline constexpr size_t kMaxAttributeBytes = kMaxMessageBytes - kHeaderBytes - 4 - 33 - 28;
 
-// Where UPDATEs have their next hops. Those are all that differs between routers that are sent the same routes.
+// Where UPDATEs have their next hops. Those are all that differs between routers that are sent the same
+// routes.
 class NextHopPlaces {
  public:
   void add(Family family, size_t offset) { offsets_[family == Family::ipv6].push_back(offset); }

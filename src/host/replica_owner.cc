@@ -203,7 +203,8 @@ bool Replica::release_if_that_is_all(Time now) {
 
 Time Replica::timers_due_at() const {
   if (hold_.has_begun()) return hold_.ends_by();
-  return std::min(sandbox()->next_urgent_deadline(), turns_.tick_after(sandbox()->next_deadline(), host_.ticks));
+  return std::min(sandbox()->next_urgent_deadline(),
+                  turns_.tick_after(sandbox()->next_deadline(), host_.ticks));
 }
 
 Time Replica::serve(Time now) {

@@ -11,8 +11,8 @@ namespace perch::host {
 
 class Ticks {
  public:
-  // With the beats of gate, host and shadow, one must be under any peer's retransmission timeout, and two under
-  // that of a keepalive.
+  // With the beats of gate, host and shadow, one must be under any peer's retransmission timeout, and two
+  // under that of a keepalive.
   static constexpr Duration kInterval = 50ms;
 
   Ticks() = default;

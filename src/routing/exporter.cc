@@ -107,7 +107,8 @@ void Exporter::run_for_all(Sharer share) {
   const ByFamily<uint32_t> advertised = out_.advertised;
   const auto is_alike = [&](const Peer& peer) {
     return reads_only_log(peer) && peer.protocol == first.protocol &&
-           peer.out.stretches[0].digest == out_.stretches[0].digest && latest_view(peer.out) == latest_view(out_);
+           peer.out.stretches[0].digest == out_.stretches[0].digest &&
+           latest_view(peer.out) == latest_view(out_);
   };
   // Peers whose windows open at different times drift apart, so it stops where it meets one.
   table_.spent += kComparedPeerCost * table_.peers.size();

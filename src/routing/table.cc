@@ -339,8 +339,7 @@ void Table::stop_export(PeerId id) {
 
 void Table::set_feeds_by_attributes(bool allowed) { state_->feeds_by_attributes = allowed; }
 
-void Table::pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink,
-                 std::optional<Sharer> share) {
+void Table::pull(PeerId peer, PullLimit limit, Renderer render, BatchSink sink, std::optional<Sharer> share) {
   if (!has_updates(peer)) return;
   const bool was_sweeping = state_->peer(peer).out.sweeping();
   Exporter exporter(*state_, peer, render, sink, limit);

@@ -32,10 +32,12 @@ class ControlPlane {
     return std::min({links_.next_deadline(), probes_deadline(), bgp_deadline()});
   }
 
-  // Without routine requests to neighbours and the timers of TCP and BGP, but with what those have yet to send.
+  // Without routine requests to neighbours and the timers of TCP and BGP, but with what those have yet to
+  // send.
   [[nodiscard]] Time next_urgent_deadline() const {
     const Time of_bgp = bgp_deadline();
-    return std::min({links_.next_urgent_deadline(), probes_deadline(), of_bgp <= progress_.time ? of_bgp : kNever});
+    return std::min(
+        {links_.next_urgent_deadline(), probes_deadline(), of_bgp <= progress_.time ? of_bgp : kNever});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 

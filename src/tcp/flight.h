@@ -20,7 +20,9 @@ class Flight {
 
   [[nodiscard]] bool empty() const { return segments_.empty(); }
   [[nodiscard]] size_t size() const { return segments_.size(); }
-  [[nodiscard]] size_t allocated_bytes() const { return segments_.capacity() > 1 ? allocated_size_of(segments_) : 0; }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return segments_.capacity() > 1 ? allocated_size_of(segments_) : 0;
+  }
   [[nodiscard]] uint64_t transmissions() const { return transmissions_; }
   [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
