@@ -656,6 +656,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | fixed |
 | GK2 | [Behind a gate of 0.2.1, a silent owner cost 370 ms of packets once the hosts were upgraded](bug-earlier-gate-loses-packets-at-a-promotion.md) | fixed |
 | GK5 | [A table that moves into or out of the kernel has no last routes until it has been sent again](bug-reloading-table-has-no-last-routes.md) | fixed |
+| GK5b | [A table that takes over a second to be sent whole leaves no last routes until it has arrived](bug-slow-whole-table-has-no-last-routes.md) | open |
 | GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
 | GT5 | [Hosts that were heard again for a few seconds started the gate's 108 s afresh](bug-brief-return-prolongs-last-routes.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |

@@ -13,6 +13,6 @@ for 0.3 s in the test, whose router answers at once. Five seconds later the same
 A copy made by the gate itself, which would need every change applied to both tables, with the stream's group ids.
 
 **Fix.** The node asks for a whole table in its acknowledgement, and the owner does as after any gap: the old table forwards until the new one, which is built in the right place, is swapped in.
-As with any table that is sent whole, the old one goes out of use if that takes over a second. An owner of 0.2.1 overlooks the request, and the table moves with the customer's next host.
+As with any table that is sent whole, the old one goes out of use [if that takes over a second](bug-slow-whole-table-has-no-last-routes.md). An owner of 0.2.1 overlooks the request, and the table moves with the customer's next host.
 
 **Test.** `tests/interop/test_table_beyond_the_kernel.py`.

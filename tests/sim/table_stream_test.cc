@@ -1,5 +1,6 @@
 // Owners publish their tables to gate and standby, on a simulated site under churn and traffic.
 
+#include "../known_bug.h"
 #include "base/archive.h"
 #include "bundles.h"
 #include "fib/stream.h"
@@ -240,6 +241,32 @@ TEST_F(LargeTableStream, LeavesPacketsToTheSandboxWhileAWholeTableTakesOverASeco
   timeline.run_for(1s);
   EXPECT_EQ(forwarded_by_hosts(), meanwhile);
   EXPECT_EQ(finish().total().session_resets, 0U);
+}
+
+TEST_F(LargeTableStream, OutlivesEveryHostThoughAWholeTableHasTakenOverASecond) {
+  const KnownBug bug("GK5b", "no last routes");
+  Machine& owner = holder_of("owner");
+  const Machine& gate = holder_of("gate");
+  underlay.cut(owner.address(), holder_of("shadow").address());
+  for (Machine* controller : site.controllers()) controller->kill();
+  timeline.run_for(100ms);
+  Time pass_at = timeline.now() + 700ms;
+  lose([&](Ipv4Address to, const fib::Message& message) {
+    const auto* chunk = std::get_if<fib::Chunk>(&message.body);
+    if (to != gate.address() || chunk == nullptr || chunk->sequence % fib::kWindowChunks != 1) return false;
+    if (timeline.now() < pass_at) return true;
+    pass_at = timeline.now() + 700ms;
+    return false;
+  });
+  owner.kill();
+  ASSERT_TRUE(timeline.run_until(
+      4s, [&] { return forwarded_by_hosts() > 200; }, 50ms));
+  underlay.set_filter({});
+  for (Machine* host : site.hosts()) host->power_off();
+  timeline.run_for(2s);
+  const double before = metric(gate, "packets_forwarded_total");
+  timeline.run_for(1s);
+  EXPECT_GT(metric(gate, "packets_forwarded_total") - before, 900) << "no last routes";
 }
 
 class TableBeyondTheKernel : public LargeTableStream {
