@@ -73,6 +73,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [less-for-each-event](less-for-each-event.md) | Borders and busy customers keep to the tick, a quiet customer is served at every second one, and routers with one view share their UPDATEs. |
 | [multihop-ebgp](multihop-ebgp.md) | A multihop peer and its next hops are resolved by connected and static routes only, when a route is imported. A link-local address that several circuits have comes with its circuit's name. |
 | [next-hop-tracking](next-hop-tracking.md) | When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder. |
+| [option-b-routes](option-b-routes.md) | Inside a site, each ASBR's routes have RDs of their own. So a sandbox has every ASBR's path from both borders, and its gate has a backup for each route. |
 | [origin-validation](origin-validation.md) | Each host loads the RPKI's data itself, on a second thread. An owner writes its verdicts into the journal, and routes keep them while there is no data. |
 | [pairs-of-borders](pairs-of-borders.md) | A site can divide its customers among several pairs of borders, which join as sites do. A customer changes its pair by having sessions to both until the next has every route. |
 | [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |

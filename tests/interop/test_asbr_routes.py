@@ -47,7 +47,8 @@ class Asbr:
         return set(self.sessions[0].prefixes())
 
     def route(self, prefix: str) -> dict[int, bytes]:
-        first, second = ([each for key, each in list(session.routes.items()) if key[1] == prefix] for session in self.sessions)
+        first, second = ([each for key, each in list(session.routes.items()) if key[1] == prefix]
+                         for session in self.sessions)
         assert len(first) == 1 and first == second
         return dict(first[0])
 
@@ -61,7 +62,8 @@ def net(world: World) -> Iterator[Network]:
 def test_only_external_customers_cross_and_only_by_the_named_targets(net: Network) -> None:
     asbr = Asbr(net, FIRST)
     acme = net.add("acme", OWN, vpn=vpn(1, 20, external=True))
-    private, unnamed = net.add("private", "10.3.0.0/24", vpn=vpn(2)), net.add("unnamed", "10.4.0.0/24", vpn=vpn(30, external=True))
+    private = net.add("private", "10.3.0.0/24", vpn=vpn(2))
+    unnamed = net.add("unnamed", "10.4.0.0/24", vpn=vpn(30, external=True))
     acme.announce("10.1.9.0/24", communities=[NO_EXPORT])
     for number, each in enumerate((2, 20, 30)):
         asbr.offer(f"10.9.{number}.0/24", [each])
@@ -80,7 +82,8 @@ def test_only_external_customers_cross_and_only_by_the_named_targets(net: Networ
     private.config["vpn"]["external"] = True
     net.apply()
     eventually(lambda: asbr.prefixes() == {"10.3.0.0/24", "10.4.0.0/24"} and not acme.router.prefixes())
-    eventually(lambda: (private.router.prefixes(), unnamed.router.prefixes()) == ({FAR, "10.9.0.0/24"}, {FAR, "10.9.2.0/24"}))
+    eventually(lambda: private.router.prefixes() == {FAR, "10.9.0.0/24"})
+    eventually(lambda: unnamed.router.prefixes() == {FAR, "10.9.2.0/24"})
     private.config["vpn"]["external"] = False
     net.apply()
     eventually(lambda: asbr.prefixes() == {"10.4.0.0/24"} and not private.router.prefixes())
@@ -102,8 +105,8 @@ def test_an_asbr_speaks_only_for_itself_and_nothing_comes_back(net: Network) -> 
     pe.offer("by itself", vpn_update(["10.5.0.0/24"], 9, [1], PE))
     asbr.offer(FAR, more={bgp.LOCAL_PREF: bgp.numbers(999)})
     eventually(lambda: acme.router.prefixes() == {FAR, "10.5.0.0/24"})
-    assert {(path["local_pref"], path["rd"]) for path in net.site.json(f"show routes acme {FAR}")["routes"][0]["paths"]} == {
-        (100, f"{ASN}:77")}
+    paths = net.site.json(f"show routes acme {FAR}")["routes"][0]["paths"]
+    assert {(path["local_pref"], path["rd"]) for path in paths} == {(100, f"{ASN}:77")}
     assert asbr.prefixes() == pe.prefixes() == {OWN}
     assert [route["prefix"] for route in net.site.json("show routes border:a")["routes"]
             if "the ASBR that sent it" in route["paths"][0]["reason"]] == ["10.9.1.0/24"]
@@ -135,7 +138,8 @@ def test_a_site_is_no_transit_between_the_core_and_a_joined_site(world: World) -
         joined = net.add("branch", "10.3.0.0/24", site="fra", tenant="acme", vpn=vpn(1, external=True))
         asbr.offer(FAR)
         net.apply()
-        eventually(lambda: near.router.prefixes() == {FAR, "10.3.0.0/24"} and joined.router.prefixes() == asbr.prefixes() == {OWN})
+        eventually(lambda: near.router.prefixes() == {FAR, "10.3.0.0/24"})
+        eventually(lambda: joined.router.prefixes() == asbr.prefixes() == {OWN})
         time.sleep(1)
         assert joined.router.prefixes() == asbr.prefixes() == {OWN}
 
@@ -157,7 +161,9 @@ def test_preference_and_a_graceful_shutdown_cross(net: Network) -> None:
         return str(net.site.json(f"show routes acme {FAR}")["routes"][0]["paths"][0]["next_hop"]["address"])
 
     shutdown = bgp.numbers(GRACEFUL_SHUTDOWN)
-    for setting["local_pref"], expected in ((100, ([], 2, b"")), (99, ([50], 5, b"")), (0, ([50], 5, shutdown)), (101, ([200], 2, b""))):
+    for preference, expected in ((100, ([], 2, b"")), (99, ([50], 5, b"")), (0, ([50], 5, shutdown)),
+                                 (101, ([200], 2, b""))):
+        setting["local_pref"] = preference
         net.apply()
         eventually(lambda: told(first) == told(second) == expected)
     eventually(lambda: used() == FIRST)
