@@ -99,14 +99,16 @@ void join_group_vpn(const Plan& plan, const CustomerPlan& customer, json& config
                                    {"action", "accept"}});
 }
 
-json asbr(uint32_t site, uint32_t shard, PeerIndex number) {
+json asbr(const LabSpec& lab, uint32_t site, uint32_t shard, PeerIndex number) {
   const uint32_t first = first_target_of_asbrs(shard);
-  return {
+  json peer{
       {"address", to_string(backbone_reflector_address(site, shard, number))},
       {"role", "asbr"},
       {"asn", kCoreAs},
-      {"targets", json::array({fmt::format("{}-{}", provider_number(first), first + kTargetsOfAShard - 1)})},
-      {"bfd", {{"interval_ms", kAsbrsBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}}}};
+      {"targets", json::array({fmt::format("{}-{}", provider_number(first), first + kTargetsOfAShard - 1)})}};
+  if (lab.asbrs_have_bfd)
+    peer["bfd"] = {{"interval_ms", kAsbrsBfdInterval / 1ms}, {"multiplier", kBfdMultiplier}};
+  return peer;
 }
 
 json borders(const Plan& plan, uint32_t site) {
@@ -118,7 +120,7 @@ json borders(const Plan& plan, uint32_t site) {
     for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
       if (!plan.serves(shard, site)) continue;
       if (plan.has_asbrs()) {
-        borders["peers"].push_back(asbr(site, shard, number));
+        borders["peers"].push_back(asbr(plan.scenario().lab, site, shard, number));
         continue;
       }
       borders["peers"].push_back({{"address", to_string(backbone_reflector_address(site, shard, number))},

@@ -119,6 +119,7 @@ struct LabSpec {
   uint32_t sites_at_once = UINT16_MAX;  // that start, or are patched
   bool reflector_like_gobgp = false;    // reflector 1; it has no key, and only the simulator sets it
   Duration longest_hold{};              // of a packet, where handovers are made slow; it has no key either
+  bool asbrs_have_bfd = true;           // nor has this
 };
 
 // A limit on a report key such as "groups.quiet.packets_lost".

@@ -31,9 +31,10 @@ void AsbrBfd::on_running_changed() {
   context_.bfd_schedule.wake(*this);
 }
 
+// It keeps the routes, as under the config that `perch reflector-config` prints: no packet crosses a border.
 size_t AsbrBfd::poll(Time now) {
   if (!is_running() || !bfd_->poll(now, link_) || !session_.established()) return 0;
-  session_.notify(now, kBfdDown, Ending::hard_reset,
+  session_.notify(now, kBfdDown, Ending::connection_lost,
                   bfd_->timed_out() ? "BFD heard nothing" : "BFD was told that the path is down");
   context_.schedule.wake(owner_);
   return 0;

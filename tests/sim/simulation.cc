@@ -49,6 +49,7 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                    .churn_per_s = 30};
   scenario.lab.reflector_like_gobgp = mix(scenario.seed) % 2 == 0;
   scenario.lab.longest_hold = ordeal.longest_hold;
+  scenario.lab.asbrs_have_bfd = ordeal.bfd > 0;
   if (ordeal.is_plain) scenario.load.framing = lab::LoadFraming::plain;
   return chosen_variant().applied_to(std::move(scenario));
 }
