@@ -1180,7 +1180,7 @@ components:
       properties:
         status: {enum: [best, multipath, candidate, filtered]}
         reason: *text
-        protocol: {enum: [connected, static, ebgp, ibgp]}
+        protocol: {enum: [connected, static, aggregate, ebgp, ibgp]}
         peer: *text
         rd: *text
         stale: *flag
@@ -1454,6 +1454,7 @@ components:
         circuits: {"type":"array","items":{"$ref":"#/components/schemas/CircuitConfig"}}
         neighbours: {"type":"array","items":{"$ref":"#/components/schemas/NeighbourConfig"}}
         static_routes: {"type":"array","items":{"$ref":"#/components/schemas/StaticRouteConfig"}}
+        aggregates: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
         advertise_connected: {"type":"boolean"}
         max_paths: {"type":"integer","format":"int32","minimum":0}
         prefix_lists: {"type":"array","items":{"$ref":"#/components/schemas/PrefixListConfig"}}
@@ -1548,6 +1549,8 @@ components:
         communities: {"type":"array","items":{"type":"string"}}
         rpki: {"type":"string","enum":["unverified","not_found","valid","invalid"]}
         tenants: {"type":"array","items":{"type":"string"}}
+        protocol: {"type":"string","enum":["connected","static","aggregate","ebgp","ibgp"]}
+        local_pref: {"type":"integer","format":"int64","minimum":0}
     MaxPrefixConfig:
       type: object
       properties:
@@ -1565,8 +1568,8 @@ components:
         template: {"type":"string","description":"the name of one of site.shared.neighbour_templates"}
         families: {"type":"array","items":{"type":"string","enum":["ipv4","ipv6"]}}
         hold_s: {"type":"integer","format":"int32","minimum":0}
-        import_policy: {"type":"string"}
-        export_policy: {"type":"string"}
+        import_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
+        export_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
         default_originate: {"type":"boolean"}
         passive: {"type":"boolean"}
         shutdown: {"type":"boolean"}
@@ -1597,8 +1600,8 @@ components:
         description: {"type":"string"}
         families: {"type":"array","items":{"type":"string","enum":["ipv4","ipv6"]}}
         hold_s: {"type":"integer","format":"int32","minimum":0}
-        import_policy: {"type":"string"}
-        export_policy: {"type":"string"}
+        import_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
+        export_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
         default_originate: {"type":"boolean"}
         passive: {"type":"boolean"}
         graceful_restart: {"type":"boolean"}
@@ -1656,6 +1659,7 @@ components:
       type: object
       properties:
         local_pref: {"type":"integer","format":"int64","minimum":0}
+        local_pref_change: {"type":"string","description":"a whole number such as +20 or -20"}
         med: {"type":"integer","format":"int64","minimum":0}
         prepend: {"type":"array","items":{"type":"integer","format":"int64","minimum":0}}
         remove_communities: {"type":"array","items":{"type":"string"}}
@@ -1698,6 +1702,7 @@ components:
         circuit: {"type":"string"}
         distance: {"type":"integer","format":"int32","minimum":0}
         bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
+        communities: {"type":"array","items":{"type":"string"}}
       required: [prefix]
     TenureConfig:
       type: object
@@ -1719,8 +1724,8 @@ components:
       properties:
         import_targets: {"type":"array","items":{"type":"string","description":"ASN:NUMBER or ADDRESS:NUMBER, such as 64500:7"}}
         export_targets: {"type":"array","items":{"type":"string","description":"ASN:NUMBER or ADDRESS:NUMBER, such as 64500:7"}}
-        import_policy: {"type":"string"}
-        export_policy: {"type":"string"}
+        import_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
+        export_policy: {"oneOf":[{"type":"string"},{"type":"array","items":{"type":"string"}}]}
         hold_s: {"type":"integer","format":"int32","minimum":0}
         shared_targets: {"type":"array","items":{"$ref":"#/components/schemas/SharedTargetConfig"}}
         backbone_filter: {"$ref":"#/components/schemas/BackboneFilterConfig"}

@@ -62,6 +62,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages halve a copy. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
+| [chains-and-aggregates](chains-and-aggregates.md) | A chain of policies is written out as one policy before a sandbox sees it. An aggregate remembers one longer route, and does not count them. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
 | [copies-without-a-pace](copies-without-a-pace.md) | A copy has turns of its own at both hosts, and copies share a window of what they moved in the last 7 ms, with no fixed pace. |
 | [echoes](echoes.md) | An echo is known at import, by our AS or by the sandbox's own mark. It never competes, and under `max_prefix` it is not kept. |

@@ -15,6 +15,7 @@ enum class Format : uint8_t {};
 inline constexpr Format kTenantFormat{5};
 inline constexpr Format kPairsFormat{6};  // a site enters it only by using what format 5 cannot hold
 inline constexpr Format kAsbrFormat = kPairsFormat;
+inline constexpr Format kPolicyFormat = kPairsFormat;
 
 struct Formats {
   Format oldest{};

@@ -75,6 +75,7 @@ struct Filters {
 
 std::optional<Problem> check_customer(Checker check, const Customer& customer);
 Filters check_filters(Checker& check, const Customer& customer);
+void check_communities_of_route(Checker& check, const Communities& communities);
 void check_shared(Checker& check, const Shared& shared);
 void check_session_options(Checker& check, const Neighbour& neighbour);
 void check_shared_targets(Checker& check, const Customer& customer);

@@ -68,7 +68,10 @@ Cost circuit_cost(const Circuit& circuit) {
          kSwitchCost * circuit.switches.size();
 }
 
-Cost route_cost(const StaticRoute& route) { return kStaticRouteCost + kNextHopCost * route.via.size(); }
+Cost route_cost(const StaticRoute& route) {
+  return kStaticRouteCost + kNextHopCost * route.via.size() +
+         kCommunityCost * count_of(route.communities) * std::max<size_t>(route.via.size(), 1);
+}
 
 Cost bfd_cost(const std::vector<StaticRoute>& routes) {
   std::set<std::pair<IpAddress, std::string_view>> sessions;
@@ -89,7 +92,9 @@ void check_apply_cost(Checker& check, const Customer& customer, Cost shared) {
       {{"circuits", sum(customer.circuits, circuit_cost)},
        {"neighbours",
         (kNeighbourCost + kPolicySearchCost * customer.policies.size()) * customer.neighbours.size()},
-       {"static_routes", sum(customer.static_routes, route_cost) + bfd_cost(customer.static_routes)},
+       {"static_routes", sum(customer.static_routes, route_cost) +
+                             kStaticRouteCost * customer.aggregates.size() +
+                             bfd_cost(customer.static_routes)},
        {"prefix_lists", sum(customer.prefix_lists, list_cost)},
        {"policies", sum(customer.policies, policy_cost)},
        {"acls", sum(customer.acls, acl_cost)}}};

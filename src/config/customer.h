@@ -111,6 +111,7 @@ struct Neighbour {
   std::optional<OriginValidation> origin_validation;
 
   [[nodiscard]] Format since(const void* field) const {
+    if (holds_chain(*this, field)) return kPolicyFormat;
     return field >= &shutdown_message ? kTenantFormat : Format{};
   }
   bool operator==(const Neighbour&) const = default;
@@ -119,6 +120,7 @@ struct Neighbour {
 // Administrative distances. For one prefix the lowest wins, and a static route wins a tie.
 inline constexpr uint8_t kStaticDistance = 1;
 inline constexpr uint8_t kEbgpDistance = 20;
+inline constexpr uint8_t kAggregateDistance = 130;
 inline constexpr uint8_t kIbgpDistance = 200;
 
 struct StaticRoute {
@@ -130,8 +132,10 @@ struct StaticRoute {
   // not used unless the router runs BFD too. Turn it on if there is another path. See
   // journal/floating-statics.md.
   std::optional<Bfd> bfd;
+  Communities communities;
 
   [[nodiscard]] Format since(const void* field) const {
+    if (field >= &communities) return kPolicyFormat;
     return field >= &distance ? kTenantFormat : Format{};
   }
   bool operator==(const StaticRoute&) const = default;
@@ -175,6 +179,7 @@ struct Vpn {
   bool external = false;
 
   [[nodiscard]] Format since(const void* field) const {
+    if (holds_chain(*this, field)) return kPolicyFormat;
     return field == &extranet_targets || field == &tunnel_sources || field == &external ? kTenantFormat
                                                                                         : Format{};
   }
@@ -228,10 +233,14 @@ struct Customer {
   std::string description;
   // Left out of a document, the stored one stays, or the controller chooses. The first is stored as none.
   std::optional<PairNumber> border_pair;
+  // Each is a route that discards, for as long as the customer's own best routes include a longer one inside
+  // it.
+  std::vector<Prefix> aggregates;
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? name : tenant; }
   [[nodiscard]] PairNumber pair() const { return border_pair.value_or(1); }
   [[nodiscard]] Format since(const void* field) const {
+    if (field == &aggregates) return kPolicyFormat;
     if (field == &border_pair) return kPairsFormat;
     return field >= &tenant ? kTenantFormat : Format{};
   }

@@ -22,7 +22,8 @@ bool is_switch(std::string_view key) { return key == "bfd" || key == "router_adv
 
 // Whether it matters where in such a list a new item goes.
 bool is_ordered(std::string_view key) {
-  return key == "terms" || key == "rpki_caches" || key == "via" || key == "prepend";
+  return key == "terms" || key == "rpki_caches" || key == "via" || key == "prepend" ||
+         key.ends_with("_policy");
 }
 
 std::string label_of(const Json& item) {

@@ -51,6 +51,18 @@ struct NumberForm {
 
 template <std::unsigned_integral T>
 struct Form<T> : NumberForm<T, std::numeric_limits<T>::max()> {};
+// It is printed with its sign, and so as text.
+template <>
+struct Form<int32_t> {
+  static std::optional<int32_t> parse(std::string_view text) {
+    const bool is_negative = text.starts_with('-');
+    if (is_negative || text.starts_with('+')) text.remove_prefix(1);
+    const auto size = NumberForm<int32_t, INT32_MAX>::parse(text);
+    return size && is_negative ? -*size : size;
+  }
+  static std::string print(int32_t value) { return fmt::format("{:+}", value); }
+  static std::string expected() { return "a whole number such as +20 or -20"; }
+};
 template <>
 struct Form<CircuitKey> : NumberForm<CircuitKey, kMaxVni> {
   static uint64_t print(CircuitKey key) { return vni_of(key); }
@@ -85,6 +97,8 @@ template <>
 inline constexpr std::array kWords<OriginValidation>{"off", "mark", "reject_invalid"};
 template <>
 inline constexpr std::array kWords<Validity>{"unverified", "not_found", "valid", "invalid"};
+template <>
+inline constexpr std::array kWords<RouteProtocol>{"connected", "static", "aggregate", "ebgp", "ibgp"};
 template <>
 inline constexpr std::array kWords<AclAction>{"permit", "deny"};
 template <>
@@ -157,6 +171,14 @@ struct VlanProtocolForm {
   }
   static std::string print(CircuitKey key) { return Form<VlanProtocol>::print(vlan_protocol_of(key)); }
   static std::string expected() { return "dot1q (EtherType 0x8100) or dot1ad (0x88a8)"; }
+};
+
+// One name, or a list of them that is held as a chain.
+struct ChainForm : Form<std::string> {
+  static std::optional<std::string> parse(std::string_view text) {
+    return is_chain(text) ? std::nullopt : std::optional(std::string(text));
+  }
+  static std::string expected() { return "the name of a policy, or a list of such names"; }
 };
 
 struct DscpForm {

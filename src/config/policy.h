@@ -66,6 +66,9 @@ struct Communities {
 // A route's state by RFC 6811. It is `unverified` if its session is not validated, or there was no data.
 enum class Validity : uint8_t { unverified, not_found, valid, invalid };
 
+// How the sandbox has a route, in the words of `perch show routes`.
+enum class RouteProtocol : uint8_t { connected, static_route, aggregate, ebgp, ibgp };
+
 // Every condition that is given must hold. With none, every route matches.
 struct Match {
   std::optional<Family> family;
@@ -76,6 +79,8 @@ struct Match {
   std::optional<Validity> rpki;  // only in a neighbour's import policy
   // Any of them, written as in SharedTarget; "" is a route that names none. Only in `vpn.import_policy`.
   std::vector<std::string> tenants;
+  std::optional<RouteProtocol> protocol;
+  std::optional<uint32_t> local_pref;
 
   [[nodiscard]] Format since(const void* field) const {
     if (field >= &tenants) return kPairsFormat;
@@ -90,7 +95,11 @@ struct Set {
   std::vector<Asn> prepend;
   Communities remove_communities;  // before the additions
   Communities add_communities;
+  std::optional<int32_t> local_pref_change;  // routing::Policy::edit() turns it into a `local_pref`
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &local_pref_change ? kPolicyFormat : Format{};
+  }
   bool operator==(const Set&) const = default;
 };
 
@@ -117,5 +126,18 @@ struct Policy {
   }
   bool operator==(const Policy&) const = default;
 };
+
+// A session may name a chain of policies, which is as one policy with all their terms. It is held as their
+// names with this between them; see chains.h.
+inline constexpr char kChainSeparator = ',';
+constexpr bool is_chain(std::string_view policy) {
+  return policy.find(kChainSeparator) != std::string_view::npos;
+}
+
+// For the `since` of what has an `import_policy` and an `export_policy`.
+bool holds_chain(const auto& session, const void* field) {
+  return (field == &session.import_policy && is_chain(session.import_policy)) ||
+         (field == &session.export_policy && is_chain(session.export_policy));
+}
 
 }  // namespace perch::config

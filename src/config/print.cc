@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "config/chains.h"
 #include "config/schema.h"
 
 namespace perch::config {
@@ -30,6 +31,8 @@ Json print(const T& value) {
     return list;
   } else if constexpr (std::same_as<T, Communities>) {
     return to_strings(value);
+  } else if constexpr (std::same_as<Special, ChainForm>) {
+    return is_chain(value) ? Json(policies_in(value)) : Json(value);
   } else if constexpr (HasSchema<T>) {
     return print_struct<Json>(value);
   } else {

@@ -39,6 +39,9 @@ class TreeReader {
     } else if constexpr (HasSchema<T>) {
       return read_struct(node, value);
     } else {
+      if constexpr (std::same_as<Special, ChainForm>) {
+        if (node.kind == Kind::list) return read_chain(node, value);
+      }
       auto parsed = node.kind == Kind::scalar ? FormOf<T, Special>::parse(tree_.text(node)) : std::nullopt;
       if (!parsed) return unexpected(node, FormOf<T, Special>::expected());
       if constexpr (std::same_as<T, CircuitKey>)
@@ -56,6 +59,18 @@ class TreeReader {
       ++i;
     }
     return std::nullopt;
+  }
+
+  [[nodiscard]] Outcome read_chain(const Node& node, std::string& chain) const {
+    if (tree_.children(node).empty())
+      return Problem{"", "is empty; leave it out if there is to be none", node.line};
+    return read_list(node, [&](const Node& item) -> Outcome {
+      const std::string_view name = item.kind == Kind::scalar ? tree_.text(item) : "";
+      if (name.empty() || is_chain(name)) return unexpected(item, "the name of a policy");
+      if (!chain.empty()) chain += kChainSeparator;
+      chain += name;
+      return std::nullopt;
+    });
   }
 
   [[nodiscard]] Outcome read_community(const Node& node, Communities& communities) const {

@@ -88,33 +88,35 @@ SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), TAG(vlan, VlanF
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
 SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities), KEY(rpki),
-       KEY(tenants));
-SCHEMA(Set, KEY(local_pref), KEY(med), KEY(prepend), KEY(remove_communities), KEY(add_communities));
+       KEY(tenants), KEY(protocol), KEY(local_pref));
+SCHEMA(Set, KEY(local_pref), KEY(local_pref_change), KEY(med), KEY(prepend), KEY(remove_communities),
+       KEY(add_communities));
 SCHEMA(Term, KEY(name), KEY(match), KEY(set), SHOWN(action));
 SCHEMA(Policy, REQUIRED(name), KEY(description), KEY(terms));
 
 SCHEMA(MaxPrefix, REQUIRED(limit), KEY(warn_percent), KEY(tear_down), KEY(retry_s));
 SCHEMA(Bfd, KEY(interval_ms), KEY(multiplier));
 SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(description),
-       key("template", &T::from_template, Presence::optional), KEY(families), KEY(hold_s), KEY(import_policy),
-       KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(shutdown_message),
-       KEY(graceful_restart), KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
-       KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in), KEY(local_as), KEY(remove_private_as),
-       KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd), KEY(circuit),
-       KEY(multihop), KEY(local_address), KEY(enforce_first_as), KEY(origin_validation));
-SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via), KEY(circuit), KEY(distance), KEY(bfd));
+       key("template", &T::from_template, Presence::optional), KEY(families), KEY(hold_s),
+       KEY_AS(import_policy, ChainForm), KEY_AS(export_policy, ChainForm), KEY(default_originate),
+       KEY(passive), KEY(shutdown), KEY(shutdown_message), KEY(graceful_restart), KEY(graceful_shutdown),
+       KEY(blackhole), KEY(as_override), KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in),
+       KEY(local_as), KEY(remove_private_as), KEY(max_prefix), KEY(md5_password), KEY(ttl_security),
+       KEY(send_hold_s), KEY(bfd), KEY(circuit), KEY(multihop), KEY(local_address), KEY(enforce_first_as),
+       KEY(origin_validation));
+SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via), KEY(circuit), KEY(distance), KEY(bfd), KEY(communities));
 SCHEMA(Identity, KEY(address), KEY(mac), KEY(rd), KEY(label));
 SCHEMA(SharedTarget, key<AnyTargetForm>("target", &T::target, Presence::required), REQUIRED(with));
 SCHEMA(BackboneFilter, KEY(max_as_path_length), KEY(max_attribute_bytes), KEY(pass_attributes),
        KEY(pass_extended_communities), KEY(pass_reserved_communities));
 SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),
-       KEY(import_policy), KEY(export_policy), KEY(hold_s), KEY(shared_targets), KEY(backbone_filter),
-       KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources), KEY(external));
+       KEY_AS(import_policy, ChainForm), KEY_AS(export_policy, ChainForm), KEY(hold_s), KEY(shared_targets),
+       KEY(backbone_filter), KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources), KEY(external));
 SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), KEY(data_pps));
 SCHEMA(Customer, REQUIRED(name), KEY(description), KEY(tenant), KEY(identity), KEY(vpn), KEY(internet),
-       KEY(public_prefixes), KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(advertise_connected),
-       KEY(max_paths), KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits), KEY(expected_routes),
-       KEY(preferred_host), KEY(border_pair));
+       KEY(public_prefixes), KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(aggregates),
+       KEY(advertise_connected), KEY(max_paths), KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits),
+       KEY(expected_routes), KEY(preferred_host), KEY(border_pair));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu), KEY(remote_subnets));

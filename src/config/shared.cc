@@ -1,5 +1,6 @@
 #include "config/shared.h"
 
+#include "config/chains.h"
 #include "config/checker.h"
 #include "config/cost.h"
 #include "config/in_service.h"
@@ -52,8 +53,10 @@ class Uses {
   }
 
   void add_policies(const auto& session) {
-    add("import_policy", session.import_policy, "policies", shared_.policies, policies);
-    add("export_policy", session.export_policy, "policies", shared_.policies, policies);
+    for (const std::string_view name : policies_in(session.import_policy))
+      add("import_policy", name, "policies", shared_.policies, policies);
+    for (const std::string_view name : policies_in(session.export_policy))
+      add("export_policy", name, "policies", shared_.policies, policies);
   }
 
   void add_lists(const Policy& policy) {
@@ -69,6 +72,25 @@ template <class T>
 void add_copies(std::vector<T>& own, const std::set<const T*>& used) {
   for (const T* object : used) own.emplace_back(*object).name.insert(0, kSharedPrefix);
   for (T& object : own) object.description.clear();
+}
+
+void write_out(Customer& customer, const Uses& uses) {
+  add_copies(customer.prefix_lists, uses.prefix_lists);
+  add_copies(customer.policies, uses.policies);
+  add_copies(customer.acls, uses.acls);
+  write_out_chains(customer);
+}
+
+// A chain has the limits of one policy, and costs its host as much as one.
+std::optional<Problem> check_chains(Customer customer, const Uses& uses) {
+  write_out(customer, uses);
+  Checker check;
+  check.allows_copies_of_shared = check.allows_any_text = true;
+  check_filters(check, customer);
+  const std::optional<Problem> problem = check.problem() ? check.problem() : check_cost(customer);
+  if (!problem) return std::nullopt;
+  return Problem{"policies",
+                 "with its chains written out as one policy each, it is too large: " + problem->message};
 }
 
 // `shared` can be megabytes.
@@ -100,10 +122,7 @@ bool uses_templates(const Customer& customer) {
 
 Router router_of(CustomerId id, Revision revision, const Site& site, Customer customer) {
   customer = in_service(std::move(customer));
-  const Uses uses(customer, site.shared);
-  add_copies(customer.prefix_lists, uses.prefix_lists);
-  add_copies(customer.policies, uses.policies);
-  add_copies(customer.acls, uses.acls);
+  write_out(customer, Uses(customer, site.shared));
   customer.description.clear();
   for (Circuit& circuit : customer.circuits) circuit.description.clear();
   for (Neighbour& neighbour : customer.neighbours) {
@@ -140,6 +159,7 @@ std::optional<Problem> SharedChecker::check(const Customer& customer) {
   uses.check.has_templates_filled_in = true;
   if (auto problem = uses_templates(customer) ? check_customer(uses.check, customer) : std::nullopt)
     return problem;
+  if (auto problem = has_chains(customer) ? check_chains(customer, uses) : std::nullopt) return problem;
   return cost == 0 ? std::nullopt : check_cost(customer, cost);
 }
 

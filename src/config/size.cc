@@ -2,6 +2,7 @@
 
 #include "config/size.h"
 
+#include "config/chains.h"
 #include "config/schema.h"
 
 namespace perch::config {
@@ -22,6 +23,10 @@ class Ruler {
       for (const auto& item : value) add<Special>(item);
     } else if constexpr (std::same_as<T, Communities>) {
       add_communities(value);
+    } else if constexpr (std::same_as<Special, ChainForm>) {
+      const std::vector<std::string_view> names =
+          is_chain(value) ? policies_in(value) : std::vector<std::string_view>();
+      names.empty() ? add_scalar(value) : add(std::vector<std::string>(names.begin(), names.end()));
     } else if constexpr (HasSchema<T>) {
       add_struct(value);
     } else {

@@ -1,5 +1,6 @@
 #include <absl/container/flat_hash_set.h>
 
+#include "config/chains.h"
 #include "config/checker.h"
 #include "config/circuit_key_text.h"
 #include "config/in_service.h"
@@ -13,6 +14,8 @@ constexpr size_t kMaxCircuits = 1024;
 constexpr size_t kMaxAddresses = 16;  // on one circuit
 constexpr size_t kMaxNeighbours = 1024;
 constexpr size_t kMaxStaticRoutes = 10'000;
+constexpr size_t kMaxAggregates = 256;
+constexpr size_t kMaxChain = 16;
 constexpr size_t kMaxPaths = 64;
 constexpr size_t kMaxTargets = 64;
 constexpr size_t kMaxPublicPrefixes = 64;
@@ -38,6 +41,7 @@ class CustomerChecker {
     check_.each("static_routes", c.static_routes, kMaxStaticRoutes,
                 [&](const auto& item) { check_route(item); });
     check_.each("neighbours", c.neighbours, kMaxNeighbours, [&](const auto& item) { check_route_to(item); });
+    check_aggregates();
     check_.range("max_paths", c.max_paths, 1, kMaxPaths);
     check_.within("limits", [&] { check_limits(c.limits); });
     if (!c.preferred_host.empty()) check_.name("preferred_host", c.preferred_host);
@@ -85,8 +89,24 @@ class CustomerChecker {
   }
 
   void check_policies(const auto& session) {
-    check_.reference("import_policy", session.import_policy, filters_.policies, "policies");
-    check_.reference("export_policy", session.export_policy, filters_.policies, "policies");
+    check_chain("import_policy", policies_in(session.import_policy));
+    check_chain("export_policy", policies_in(session.export_policy));
+  }
+
+  void check_chain(std::string_view key, const std::vector<std::string_view>& names) {
+    check_.require(names.size() <= kMaxChain, key, "has {} policies; the most is {}", names.size(),
+                   kMaxChain);
+    for (const std::string_view name : names) check_.reference(key, name, filters_.policies, "policies");
+  }
+
+  void check_aggregates() {
+    std::set<Prefix> seen;
+    check_.each("aggregates", customer_.aggregates, kMaxAggregates, [&](const Prefix& prefix) {
+      check_.network("", prefix);
+      check_.unique("", seen, prefix);
+      check_.require(prefix.length < address_bits(prefix.family()), "", "{} has no room for a longer route",
+                     prefix);
+    });
   }
 
   void check_circuit(const Circuit& circuit) {
@@ -241,6 +261,7 @@ class CustomerChecker {
     check_.require(!route.via.empty() || !route.bfd, "bfd", "needs `via`");
     check_.require(!route.via.empty() || route.circuit.empty(), "circuit", "needs `via`");
     check_.bfd(route.bfd);
+    check_communities_of_route(check_, route.communities);
     if (!route.via.empty()) routed_.insert(route.prefix);
     std::set<IpAddress> seen;
     check_.each("via", route.via, kMaxPaths, [&](const IpAddress& via) {

@@ -1,6 +1,7 @@
 // Prefix lists, policies and ACLs.
 
 #include "config/as_path_pattern.h"
+#include "config/chains.h"
 #include "config/checker.h"
 #include "config/size.h"
 
@@ -55,6 +56,8 @@ void check_term(Checker& check, const Term& term, const std::set<std::string_vie
     check.each("prepend", term.set.prepend, kMaxPrepends, [&](Asn asn) { check.asn("", asn); });
     check_communities(check, "remove_communities", term.set.remove_communities);
     check_communities(check, "add_communities", term.set.add_communities);
+    check.require(!term.set.local_pref || !term.set.local_pref_change, "local_pref_change",
+                  "cannot be set together with local_pref");
     check.require(term.set.add_communities.wildcards.empty(), "add_communities",
                   "a * can be matched or removed, but not added");
   });
@@ -63,7 +66,7 @@ void check_term(Checker& check, const Term& term, const std::set<std::string_vie
 void check_terms(Checker& check, const Policy& policy, const std::set<std::string_view>& prefix_lists) {
   std::set<std::string_view> names;
   check.each("terms", policy.terms, kMaxTerms, [&](const Term& term) {
-    if (!term.name.empty()) {
+    if (!term.name.empty() && !is_chain(policy.name)) {
       check.name("name", term.name);
       check.unique("name", names, term.name);
     }
@@ -92,7 +95,8 @@ std::set<std::string_view> check_named(Checker& check, std::string_view key, con
   std::set<std::string_view> names;
   check.each(key, items, kMaxFilters, [&](const T& item) {
     const bool is_copy = check.allows_copies_of_shared && item.name.starts_with(kSharedPrefix);
-    check.name("name", std::string_view(item.name).substr(is_copy ? kSharedPrefix.size() : 0));
+    if (!check.allows_copies_of_shared || !is_chain(item.name))
+      check.name("name", std::string_view(item.name).substr(is_copy ? kSharedPrefix.size() : 0));
     check.unique("name", names, item.name);
     check.description(item.description);
     check_item(item);
@@ -122,6 +126,14 @@ void check_shared_policy(Checker& check, const Policy& policy,
 
 }  // namespace
 
+void check_communities_of_route(Checker& check, const Communities& communities) {
+  check_communities(check, "communities", communities);
+  check.require(communities.wildcards.empty(), "communities", "a * can be matched or removed, but not added");
+  const auto is_target = [](ExtendedCommunity each) { return is_route_target(type_of(each)); };
+  check.require(std::ranges::none_of(communities.extended, is_target), "communities",
+                "cannot have a route target; add that in `vpn.export_policy`");
+}
+
 void check_shared(Checker& check, const Shared& shared) {
   constexpr Size kMost{1 << 20, 8 << 20};  // within what kMaxSiteSize leaves
   const Size size = size_in_backup(shared);
@@ -134,8 +146,10 @@ void check_shared(Checker& check, const Shared& shared) {
   });
   check_named(check, "acls", shared.acls, [&](const Acl& acl) { check_rules(check, acl); });
   check_named(check, "neighbour_templates", shared.neighbour_templates, [&](const Neighbour& options) {
-    check_shared_reference(check, "import_policy", options.import_policy, policies);
-    check_shared_reference(check, "export_policy", options.export_policy, policies);
+    for (const std::string_view name : policies_in(options.import_policy))
+      check_shared_reference(check, "import_policy", name, policies);
+    for (const std::string_view name : policies_in(options.export_policy))
+      check_shared_reference(check, "export_policy", name, policies);
     check_session_options(check, options);
   });
 }
@@ -150,8 +164,8 @@ Filters check_filters(Checker& check, const Customer& customer) {
 
 void check_uses_of_conditions(Checker& check, const Customer& customer,
                               const std::set<const Policy*>& shared) {
-  std::set<std::string> by_rpki;
-  std::set<std::string> by_tenant;
+  std::set<std::string, std::less<>> by_rpki;
+  std::set<std::string, std::less<>> by_tenant;
   const auto note = [&](std::string_view prefix, const Policy& policy) {
     for (const Term& term : policy.terms) {
       if (term.match.rpki) by_rpki.insert(std::string(prefix) + policy.name);
@@ -160,15 +174,18 @@ void check_uses_of_conditions(Checker& check, const Customer& customer,
   };
   for (const Policy& policy : customer.policies) note("", policy);
   for (const Policy* policy : shared) note(kSharedPrefix, *policy);
-  const auto refuse_rpki = [&](std::string_view key, const std::string& policy) {
-    check.require(!by_rpki.contains(policy), key,
-                  "{} matches `rpki`, which only a neighbour's import policy can; add a community there, and "
-                  "match that",
-                  abridged(policy));
+  const auto refuse_rpki = [&](std::string_view key, const std::string& chain) {
+    for (const std::string_view policy : policies_in(chain))
+      check.require(
+          !by_rpki.contains(policy), key,
+          "{} matches `rpki`, which only a neighbour's import policy can; add a community there, and "
+          "match that",
+          abridged(policy));
   };
-  const auto refuse_tenants = [&](std::string_view key, const std::string& policy) {
-    check.require(!by_tenant.contains(policy), key,
-                  "{} matches `tenants`, which only `vpn.import_policy` can", abridged(policy));
+  const auto refuse_tenants = [&](std::string_view key, const std::string& chain) {
+    for (const std::string_view policy : policies_in(chain))
+      check.require(!by_tenant.contains(policy), key,
+                    "{} matches `tenants`, which only `vpn.import_policy` can", abridged(policy));
   };
   refuse_rpki("vpn.import_policy", customer.vpn.import_policy);
   refuse_rpki("vpn.export_policy", customer.vpn.export_policy);

@@ -16,20 +16,22 @@ std::vector<std::string> names_of(const Policy& policy, const Policy::Terms& mat
 }
 
 Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes,
-                    std::optional<config::Validity> validity = {}, std::string_view tenant = {}) {
-  return policy.decide(policy.narrow(prefix.family(), attributes, validity, tenant), prefix);
+                    Protocol learned_by, std::optional<config::Validity> validity = {},
+                    std::string_view tenant = {}) {
+  return policy.decide(policy.narrow(prefix.family(), attributes, validity, tenant, learned_by), prefix);
 }
 
 ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protocol learned_by,
                             Attributes attributes) {
   const Policy& policy = view.policy;
-  const Policy::Terms matched = match(policy, prefix, attributes);
+  const Policy::Terms matched = match(policy, prefix, attributes, learned_by);
   ExportReport report{.terms = names_of(policy, matched)};
   if (policy.accepts(matched)) {
     report.reason = policy == Policy::accept_all()
                         ? "nothing filters it"
                         : fmt::format("accepted by term {} of the export policy", report.terms.back());
-    report.offer = {view.rewrite, learned_by, std::move(attributes), policy.edit(matched)};
+    config::Set edit = policy.edit(matched, attributes);
+    report.offer = {view.rewrite, learned_by, std::move(attributes), std::move(edit)};
   } else if (policy.rejecting_term(matched)) {
     report.reason = fmt::format("rejected by term {} of the export policy", report.terms.back());
   } else {
@@ -44,7 +46,8 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
   if (!has_peer(path.peer_id)) return {};
   const Policy& policy = state_->peer(path.peer_id).rules->policy;
-  return names_of(policy, match(policy, prefix, path.received, path.validity, path.via.tenant_mark->tenant));
+  return names_of(policy, match(policy, prefix, path.received, path.protocol, path.validity,
+                                path.via.tenant_mark->tenant));
 }
 
 // In the order of Exporter::attributes().

@@ -35,7 +35,8 @@ Importer::Importer(TableState& table, const ImportRules& rules, Family family, S
   const NextHop next_hop = paths_[source].via.next_hop;
   if (next_hop.is_internet && is_drained(rules, table.known_pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
-  narrowed_ = rules.policy.narrow(family, attributes, validity, paths_[source].via.tenant_mark->tenant);
+  narrowed_ = rules.policy.narrow(family, attributes, validity, paths_[source].via.tenant_mark->tenant,
+                                  paths_[source].protocol);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 
@@ -66,7 +67,7 @@ PathId Importer::decide(const Prefix& prefix) {
 
   if (!outcomes_.empty()) spent_ += route_cost_;
   const auto term = policy.rejecting_term(matched);
-  Held<PathId> path = policy.accepts(matched) ? accept(policy.edit(matched))
+  Held<PathId> path = policy.accepts(matched) ? accept(policy.edit(matched, attributes_))
                       : term                  ? reject(Verdict::Kind::rejected_by_term, *term)
                                               : reject(Verdict::Kind::no_term_accepts);
   return *outcomes_.emplace_back(Outcome{std::move(matched), std::move(path)}).path;
@@ -77,7 +78,7 @@ PathId Importer::path_for_presence() {
   const Policy::Terms matched = rules_.policy.decide(narrowed_, config::presence_prefix());
   if (!attributes_.has(kNoExport) || !rules_.policy.accepts(matched))
     return decide(config::presence_prefix());
-  config::Set edit = rules_.policy.edit(matched);
+  config::Set edit = rules_.policy.edit(matched, attributes_);
   compose(edit, {.add_communities = {.standard = {kNoExport}}});
   presence_ = accept(std::move(edit));
   return *presence_;

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/archive.h"
+#include "routing/aggregates.h"
 #include "routing/border_pair.h"
 #include "routing/known_pes.h"
 #include "routing/next_hop_tracker.h"
@@ -89,6 +90,7 @@ struct Ledger {
   bool walk_keeps_partners = false;  // no change of which PEs' routes are imported awaits the walk
   uint8_t revision_laps = 0;         // like `laps_owed`, but for the last config alone; see revision.h
   std::vector<Vni> dark_circuits;    // in order
+  Aggregates aggregates;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -106,6 +108,7 @@ struct Ledger {
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
     archive.advisory(border_pair, true_upkeep, has_doubted_origins, has_had_rpki_data, has_present_offers,
                      walk_keeps_partners, revision_laps, dark_circuits);
+    archive(aggregates);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

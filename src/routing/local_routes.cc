@@ -96,7 +96,8 @@ void add_static(Listed& routes, const config::Customer& customer) {
   for (const config::StaticRoute& route : customer.static_routes) {
     Source source{.protocol = Protocol::static_route,
                   .distance = route.distance.value_or(config::kStaticDistance),
-                  .needs_bfd = route.bfd.has_value()};
+                  .needs_bfd = route.bfd.has_value(),
+                  .communities = Shared(route.communities)};
     if (route.via.empty()) add(routes, route.prefix, source);
     for (const IpAddress& via : route.via) {
       const auto subnet = subnets.find(via, route.circuit);
@@ -110,6 +111,8 @@ void add_static(Listed& routes, const config::Customer& customer) {
 Attributes attributes_of(const Source& source) {
   Attributes attributes;
   if (source.distance > config::kIbgpDistance) attributes.local_pref = kLastResortDistance - source.distance;
+  attributes.atomic_aggregate = source.is_aggregate;  // RFC 4271, 9.2.2.2
+  if (!source.communities->empty()) attributes.apply({.add_communities = *source.communities});
   return attributes;
 }
 
@@ -121,7 +124,9 @@ void write(TableState& table, RouteWriter& writer, const Prefix& prefix, std::sp
   for (const Source& source : sources) {
     const Attributes attributes = attributes_of(source);
     const Held<AttributesId> received = table.paths.intern(PackedAttributes(attributes));
-    const Verdict verdict{table.next_hops.verdict_for(source, /*peer_bfd_down=*/false)};
+    const Verdict verdict = source.is_aggregate
+                                ? table.aggregates.verdict_for(prefix)
+                                : Verdict{table.next_hops.verdict_for(source, /*peer_bfd_down=*/false)};
     held.push_back(
         table.paths.intern(Path{*table.paths.intern(source), *received, EditId{}, verdict}, attributes));
     paths.push_back(*held.back());
@@ -137,6 +142,10 @@ void set_local_routes(TableState& table, const config::Customer& customer) {
   listed.reserve(customer.circuits.size() + customer.static_routes.size());
   add_connected(listed, customer);
   add_static(listed, customer);
+  for (const Prefix& prefix : customer.aggregates)
+    add(listed, prefix,
+        {.protocol = Protocol::static_route, .distance = config::kAggregateDistance, .is_aggregate = true});
+  table.aggregates.configure(customer.aggregates);
   table.unwritten_routes = by_prefix(listed, earlier_prefixes(table));
   table.local_prefixes.clear();
   for (const auto& [prefix, sources] : table.unwritten_routes) {
@@ -144,6 +153,13 @@ void set_local_routes(TableState& table, const config::Customer& customer) {
   }
   table.local_prefixes.shrink_to_fit();
   write_local_routes(table);
+  settle_aggregates(table);
+}
+
+void settle_aggregates(TableState& table) {
+  if (!table.aggregates.has_work()) return;
+  table.aggregates.search(table);
+  table.aggregates.write(table);
 }
 
 // It asks the tracker and not the paths' verdicts, which a walk of the table may have yet to bring up to
@@ -153,7 +169,8 @@ std::optional<NextHop> resolve(const TableState& table, const IpAddress& address
   table.entries.visit_matches(address, [&](uint8_t /*length*/, uint64_t value) {
     table.paths.for_each_path(Entry(value), [&](PathId path) {
       const Source& source = table.paths.source_of(path);
-      if (source.peer == kNoPeer && (best == nullptr || source.distance < best->distance) &&
+      if (source.peer == kNoPeer && !source.is_aggregate &&
+          (best == nullptr || source.distance < best->distance) &&
           table.next_hops.verdict_for(source, /*peer_bfd_down=*/false) == Verdict::Kind::accepted)
         best = &source;
     });

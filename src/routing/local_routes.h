@@ -15,4 +15,6 @@ std::optional<NextHop> resolve(const TableState& table, const IpAddress& address
 // Brings the next hop of a multihop peer's route up to date. Returns whether it has changed.
 bool resolve_indirect(const TableState& table, Via& via);
 
+void settle_aggregates(TableState& table);  // a slice
+
 }  // namespace perch::routing

@@ -114,7 +114,7 @@ bool OriginCheck::is_blackholed(const Prefix& prefix) const {
   table_.spent += policy.route_cost(PackedAttributes(attributes_).bytes().size()) + policy.prefix_cost();
   const Policy::Terms matched =
       policy.decide(policy.narrow(prefix.family(), attributes_, Validity::valid), prefix);
-  return policy.accepts(matched) && carries(attributes_, policy.edit(matched), kBlackhole);
+  return policy.accepts(matched) && carries(attributes_, policy.edit(matched, attributes_), kBlackhole);
 }
 
 std::optional<Validity> OriginCheck::last_validity_of(const Prefix& prefix) const {

@@ -36,8 +36,10 @@ struct Source {
   IpAddress peer_address;
   uint32_t generation = 0;  // the peer's, when it sent the route
   Via via;
-  uint8_t distance = 0;    // of a static route
-  bool needs_bfd = false;  // likewise
+  uint8_t distance = 0;                     // of a static route
+  bool needs_bfd = false;                   // likewise
+  bool is_aggregate = false;                // a static route that aggregates.h turns on and off
+  Shared<config::Communities> communities;  // of a static route
 
   // A static route that gives way to BGP.
   [[nodiscard]] bool is_floating() const { return distance > config::kEbgpDistance; }

@@ -50,6 +50,13 @@ bool matches(const config::Communities& wanted, const Attributes& attributes) {
 
 }  // namespace
 
+// An aggregate is the only route of the config's that has ATOMIC_AGGREGATE.
+config::RouteProtocol protocol_of(Protocol learned_by, const Attributes& attributes) {
+  using enum config::RouteProtocol;
+  if (learned_by == Protocol::static_route) return attributes.atomic_aggregate ? aggregate : static_route;
+  return learned_by == Protocol::connected ? connected : learned_by == Protocol::ebgp ? ebgp : ibgp;
+}
+
 struct Policy::Compiled {
   explicit Compiled(Definition definition)
       : source(std::move(definition)), size(config::size_of(source.terms)) {
@@ -140,7 +147,8 @@ Policy Policy::accept_all() {
 }
 
 Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
-                             std::optional<config::Validity> validity, std::string_view tenant) const {
+                             std::optional<config::Validity> validity, std::string_view tenant,
+                             Protocol learned_by) const {
   Terms narrowed;
   if (!compiled_) return narrowed;
   if (tenant == TenantMark::kAnyTenant) tenant = {};
@@ -153,7 +161,10 @@ Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
     if (rpki && (rpki != validity.value_or(config::Validity::unverified) ||
                  (!validity && compiled_->action(term) == Action::reject)))
       continue;
-    if (!matches(compiled_->source.terms[term].match.communities, attributes)) continue;
+    const config::Match& match = compiled_->source.terms[term].match;
+    if (match.protocol && match.protocol != protocol_of(learned_by, attributes)) continue;
+    if (match.local_pref && match.local_pref != attributes.local_pref.value_or(kDefaultLocalPref)) continue;
+    if (!matches(match.communities, attributes)) continue;
     const auto& tenants = compiled_->source.terms[term].match.tenants;
     if (!tenants.empty() && !config::names_customer(tenants, tenant)) continue;
     if (conditions.as_path) {
@@ -191,9 +202,15 @@ std::optional<uint16_t> Policy::rejecting_term(const Terms& matched) const {
   return matched.back();
 }
 
-config::Set Policy::edit(const Terms& matched) const {
+config::Set Policy::edit(const Terms& matched, const Attributes& attributes) const {
   config::Set edit;
-  for (const uint16_t term : matched) compose(edit, compiled_->source.terms[term].set);
+  for (const uint16_t term : matched) {
+    const config::Set& set = compiled_->source.terms[term].set;
+    compose(edit, set);
+    if (!set.local_pref_change) continue;
+    const int64_t before = edit.local_pref.value_or(attributes.local_pref.value_or(kDefaultLocalPref));
+    edit.local_pref = std::clamp<int64_t>(before + *set.local_pref_change, 0, UINT32_MAX);
+  }
   return edit;
 }
 

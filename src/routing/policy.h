@@ -11,6 +11,7 @@
 #include "config/customer.h"
 #include "routing/attributes.h"
 #include "routing/prefix_list.h"
+#include "routing/route.h"
 
 namespace perch::routing {
 
@@ -36,15 +37,16 @@ class Policy {
 
   // The terms that may match a route with these attributes.
   [[nodiscard]] Terms narrow(Family family, const Attributes& attributes,
-                             std::optional<config::Validity> validity = {},
-                             std::string_view tenant = {}) const;
+                             std::optional<config::Validity> validity = {}, std::string_view tenant = {},
+                             Protocol learned_by = Protocol::ebgp) const;
   [[nodiscard]] bool depends_on_prefix(const Terms& narrowed) const;
 
   // The terms that match, up to the one that decides.
   [[nodiscard]] Terms decide(const Terms& narrowed, const Prefix& prefix) const;
   [[nodiscard]] bool accepts(const Terms& matched) const;
   [[nodiscard]] std::optional<uint16_t> rejecting_term(const Terms& matched) const;
-  [[nodiscard]] config::Set edit(const Terms& matched) const;  // all that they set, as one step
+  // All that they set on such a route, as one step.
+  [[nodiscard]] config::Set edit(const Terms& matched, const Attributes& attributes) const;
 
   // No prefix of this length or longer is ever accepted.
   [[nodiscard]] uint8_t length_limit(Family family) const;
@@ -71,5 +73,7 @@ class Policy {
   std::shared_ptr<const Compiled> compiled_;
   uint64_t digest_ = 0;
 };
+
+config::RouteProtocol protocol_of(Protocol learned_by, const Attributes& attributes);
 
 }  // namespace perch::routing

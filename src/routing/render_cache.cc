@@ -56,7 +56,8 @@ RenderCache::Rendering& RenderCache::find(const Lookup& lookup) {
   slot.cost = static_cast<uint32_t>(policy.route_cost(lookup.paths.imported_weight(lookup.path)));
   lookup.spent += slot.cost;
   slot.family = lookup.family;
-  slot.narrowed = policy.narrow(lookup.family, attributes);
+  slot.narrowed =
+      policy.narrow(lookup.family, attributes, {}, {}, lookup.paths.source_of(lookup.path).protocol);
   slot.depends_on_prefix = policy.depends_on_prefix(slot.narrowed);
   slot.sites_of_origin.clear();
   std::ranges::copy_if(attributes.extended_communities, std::back_inserter(slot.sites_of_origin),
@@ -73,7 +74,8 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
   const Protocol learned_by = lookup.paths.source_of(lookup.path).protocol;
   Buffer& scratch = slots().scratch;
   scratch.clear();
-  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch);
+  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched, attributes)},
+                scratch);
   into.bytes.assign(scratch.begin(), scratch.end());
   into.rendered_for = matched;
 }

@@ -94,7 +94,9 @@ PathReport report_path(TableState& table, const Prefix& prefix, PathId path, con
   }
 
   const Step step = choice.lost_at[index];
-  if (table.paths[path].verdict.kind == Verdict::Kind::dead_next_hop) {
+  if (source.is_aggregate && step == Step::filtered) {
+    report.reason = "the customer has no longer route of its own inside it";
+  } else if (table.paths[path].verdict.kind == Verdict::Kind::dead_next_hop) {
     report.reason = prefix.family() == Family::ipv4 ? "its next hop does not answer ARP"
                                                     : "its next hop does not answer neighbour discovery";
   } else if (table.paths[path].verdict.kind == Verdict::Kind::bfd_down) {

@@ -20,7 +20,8 @@ bool stands(TableState& table, const ImportRules& rules, const Admission& admiss
   table.spent += policy.route_cost(admission.attributes.size()) + policy.prefix_cost();
   return rules.imports(attributes.extended_communities, *admission.tenant_mark) &&
          policy.accepts(policy.decide(
-             policy.narrow(prefix.family(), attributes, {}, admission.tenant_mark->tenant), prefix));
+             policy.narrow(prefix.family(), attributes, {}, admission.tenant_mark->tenant, Protocol::ibgp),
+             prefix));
 }
 
 }  // namespace

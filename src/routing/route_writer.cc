@@ -95,6 +95,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
+  if (!table_.aggregates.empty()) table_.aggregates.on_change(table_, prefix, step_.after);
   if (step_.changes_fib) table_.fib_log->add_route(prefix);
   if (step_.changes_vpn_space) request_recheck(table_, prefix);
 }

@@ -195,17 +195,21 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
 
   OriginCheck origin(*state_, id, attributes);
   std::array<std::optional<Importer>, raw(config::Validity::invalid) + 2> importers;  // by validity
-  RouteWriter writer(*state_);
-  return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
+  std::optional<RouteWriter> writer(std::in_place, *state_);
+  const size_t taken = take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
     const auto validity = origin.validity_of(prefix);
     std::optional<Importer>& importer = importers[validity ? raw(*validity) + 1 : 0];
     if (!importer) importer.emplace(*state_, *peer.rules, family, *source, *received, attributes, validity);
     const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
     state_->rechecks.is_enabled |= is_specific;
     const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
-    put(*state_, writer, prefix, {id, via.rd},
+    put(*state_, *writer, prefix, {id, via.rd},
         is_filtered ? importer->path_inside_vpn() : importer->path_for(prefix));
   });
+  writer.reset();
+  // At once, or an End-of-RIB could leave without an aggregate whose routes it follows.
+  if (!state_->aggregates.empty()) state_->aggregates.write(*state_);
+  return taken;
 }
 
 size_t Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<const Prefix> prefixes,
@@ -387,7 +391,7 @@ Cost Table::spent() const { return state_->spent; }
 bool Table::has_work() const {
   return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() ||
          state_->rechecks.has_work() || state_->revalidation.position || state_->border_pair.has_work() ||
-         !state_->has_present_offers;
+         !state_->has_present_offers || state_->aggregates.has_work();
 }
 
 bool Table::is_revising() const {
@@ -417,6 +421,7 @@ void Table::work() {
     if (state_->rechecks.has_work()) run_rechecks(*state_);
     if (state_->upkeep) run_upkeep(*state_);
     if (!is_congested()) run_revalidation(*state_);
+    settle_aggregates(*state_);
   }
   if (state_->revision_laps > 0 && !is_taking_away()) end_revision(*state_);
 }

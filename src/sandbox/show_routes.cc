@@ -23,7 +23,6 @@ constexpr Cost kCommunityCost = 200;            // to print one
 
 constexpr std::array kKinds{"discard", "connected", "neighbour", "backbone"};
 constexpr std::array kStatuses{"best", "multipath", "candidate", "filtered"};
-constexpr std::array kProtocols{"connected", "static", "ebgp", "ibgp"};
 constexpr std::array kOrigins{"igp", "egp", "incomplete"};
 
 const char* name_of(const auto& names, auto value) { return names[raw(value) % names.size()]; }
@@ -67,7 +66,8 @@ json path_json(const forwarding::Interfaces& interfaces, const routing::PathRepo
   json row = attributes_json(as_received || filtered ? path.received : path.attributes);
   row["status"] = name_of(kStatuses, path.status);
   row["reason"] = path.reason;
-  row["protocol"] = name_of(kProtocols, path.protocol);
+  row["protocol"] =
+      name_of(config::kWords<config::RouteProtocol>, routing::protocol_of(path.protocol, path.received));
   row["next_hop"] = next_hop_json(interfaces, path.via.next_hop);
   row["stale"] = path.stale;
   if (path.peer) row["peer"] = to_string(*path.peer);

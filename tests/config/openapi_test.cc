@@ -26,6 +26,8 @@ class Types {
       return {{"type", "array"}, {"items", describe<Special, typename T::value_type>()}};
     } else if constexpr (std::same_as<T, Communities>) {
       return describe<void, std::vector<std::string>>();
+    } else if constexpr (std::same_as<Special, ChainForm>) {
+      return {{"oneOf", Json::array({describe<void, T>(), describe<void, std::vector<T>>()})}};
     } else if constexpr (HasSchema<T>) {
       return {{"$ref", "#/components/schemas/" + add_struct<T>()}};
     } else {

@@ -11,7 +11,7 @@ namespace {
 std::optional<Attributes> run(const Policy& policy, const Prefix& prefix, Attributes attributes) {
   const Policy::Terms matched = policy.decide(policy.narrow(prefix.family(), attributes), prefix);
   if (!policy.accepts(matched)) return std::nullopt;
-  attributes.apply(policy.edit(matched));
+  attributes.apply(policy.edit(matched, attributes));
   return attributes;
 }
 

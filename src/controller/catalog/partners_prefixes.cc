@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "config/chains.h"
 #include "config/text.h"
 
 namespace perch::controller {
@@ -59,9 +60,11 @@ bool may_match(const config::Communities& communities, ExtendedCommunity target,
 // `parties` keeps what they point to.
 std::vector<Grant> grants_of(const config::Customer& customer, const config::Shared& shared,
                              std::set<Party>& parties) {
-  static const std::vector<config::Term> kAcceptAll(1);
+  static const config::Term kAcceptAll;
   const config::Vpn& vpn = customer.vpn;
-  const config::Policy* policy = named(vpn.import_policy, customer.policies, shared.policies);
+  const std::vector<const config::Term*> terms =
+      vpn.import_policy.empty() ? std::vector{&kAcceptAll}
+                                : config::terms_of(vpn.import_policy, customer.policies, shared.policies);
   const auto intern = [&](const auto& tenants) {
     return &*parties.insert(party_of(tenants, customer)).first;
   };
@@ -71,9 +74,9 @@ std::vector<Grant> grants_of(const config::Customer& customer, const config::Sha
   }
   std::vector<Grant> grants;
   std::set<std::tuple<const void*, const Party*, bool>> seen;
-  for (const config::Term& term : policy != nullptr ? policy->terms : kAcceptAll) {
-    if (term.action != config::Action::accept || partners.empty()) continue;
-    const config::Match& match = term.match;
+  for (const config::Term* term : terms) {
+    if (term->action != config::Action::accept || partners.empty()) continue;
+    const config::Match& match = term->match;
     const config::PrefixList* list = named(match.prefix_list, customer.prefix_lists, shared.prefix_lists);
     const bool is_by_list = match.prefixes.empty() && list != nullptr;
     const std::vector<config::PrefixRange>& ranges = is_by_list ? list->prefixes : match.prefixes;

@@ -18,7 +18,9 @@ const std::vector<Keys>& listed_keys() {
   using enum KeyEffect;
   static const std::vector<Keys> kListed{
       {"Customer", nested, {"vpn", "circuits", "neighbours", "static_routes"}},
-      {"Customer", modelled, {"name", "tenant", "internet", "public_prefixes", "prefix_lists", "policies"}},
+      {"Customer",
+       modelled,
+       {"name", "tenant", "internet", "public_prefixes", "prefix_lists", "policies", "aggregates"}},
       {"Customer",
        none,
        {"description", "identity", "advertise_connected", "max_paths", "acls", "limits", "expected_routes",
@@ -49,7 +51,7 @@ const std::vector<Keys>& listed_keys() {
 
       {"StaticRoute", own_routes, {"distance"}},
       {"StaticRoute", modelled, {"prefix", "via", "circuit"}},
-      {"StaticRoute", none, {"bfd"}},
+      {"StaticRoute", none, {"bfd", "communities"}},
 
       {"Site", all_routes, {"asn"}},
       {"Site", nested, {"core", "borders"}},

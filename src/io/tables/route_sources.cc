@@ -92,6 +92,8 @@ class SourceFinder {
     for (const config::Circuit& circuit : customer_.circuits) add_circuit(circuit);
     for (const config::Neighbour& peer : customer_.neighbours) add_neighbour(peer);
     for (const config::StaticRoute& route : customer_.static_routes) add_static_route(route);
+    for (const Prefix& prefix : customer_.aggregates)
+      add_static_route({.prefix = prefix, .distance = config::kAggregateDistance});
     for (const config::ExtendedCommunity target : config::imported_targets(config_)) add_target(target);
     for (const Ipv4Address asbr : config::asbrs_of(config_.site))
       add_asbr(*config::asbr_at(config_.site, asbr));
