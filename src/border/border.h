@@ -179,8 +179,7 @@ class Border {
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
-    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, unanswered_pings_, ping_at_);
-    archive.advisory(roll_call_);
+    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, roll_call_, unanswered_pings_, ping_at_);
   }
 
   bool finish_loading(bool is_sound);
