@@ -38,3 +38,37 @@ The I/O nodes' probes of the core's routers could hasten this without BFD. It wa
 ## The TTL
 
 The pipe model, as for tunnels, so that a VPN has the same hops by either way. Linux, unless `net.mpls.ip_ttl_propagate` is 0, copies a label's TTL into the packet even if that raises it.
+
+## What it costs
+
+`backbone_bench`: 150 customers, 100-byte packets, one core of a busy machine, and 150 short runs of each case in random order. Nanoseconds a packet, as least / median / 90th percentile:
+
+| | MPLS in UDP | labelled Ethernet |
+| --- | --- | --- |
+| user space, out | 104 / 111 / 196 | 98 / 105 / 186 |
+| user space, in | 113 / 120 / 207 | 104 / 110 / 195 |
+| XDP, out | 486 / 524 / 803 | 481 / 516 / 758 |
+| XDP, in | 504 / 538 / 813 | 507 / 550 / 837 |
+
+XDP's figures are of one frame to a system call, with the kernel's timing around it, so they are good only for comparing. Coming in it is 2% slower, probably as the list of ASBRs is not fetched ahead as a PE's record is.
+Plain runs one after another differed twofold, which is why they are interleaved.
+
+## Against a real router
+
+FRR 8.4 on Debian's Linux 6.1 under QEMU, with BIRD as both offices. This FRR cannot swap a VPN's labels, so it is ASBR and PE in one.
+
+- A patch of every role, under pings at 100 a second each way, lost none, reset nothing and sent the ASBR no UPDATE.
+- With one ASBR of two frozen, and BFD at 3 x 300 ms, pings went unanswered for 0.78 to 0.91 s in four runs.
+- The cut-over by a second circuit lost nothing, there or back. The swing of a VLAN took 1.5 s, and 2.4 s back.
+
+What it needed, none of which the lab's ASBR would have shown:
+
+| symptom | cause |
+| --- | --- |
+| its VRF imports nothing | no `mpls bgp forwarding` on the port |
+| VPNv6 comes with a link-local next hop | it maps its IPv4 address only if a route map says so |
+| its kernel refuses our VPNv6 routes | no route to IPv4-mapped addresses. We first blamed next-hop objects, wrongly. |
+| it sends our own routes back | FRR's habit, which `sender-as-path-loop-detection` does not stop |
+
+Two first failures were the rig's. A loss of an ASBR cost 1.55 s, as the other's sessions were still down: a guest without RDRAND stalls `bfdd` for a second when it first needs a random number.
+And a patch lost one ping, after its end, where the test flushed the ASBR's ARP table.

@@ -47,6 +47,8 @@ def test_frames_are_as_the_rfcs_say(either: MplsCore) -> None:
     near, far, asbr = either.near, either.far, either.asbrs[0]
     mac, label = identity(either, "initech")
     (asbr.switch.folder / "dumpcap.log").unlink(missing_ok=True)
+    for io_node in either.site.machines.values():  # as Capture does for the others
+        io_node.run("ethtool -K uplink tx off")
     capture = Capture(either.world, asbr.switch)
     for family in FAMILIES:
         assert "ttl=62" in near.ping(FAR[family], "-Q 0xb8") and "ttl=62" in far.ping(NEAR[family])
