@@ -19,6 +19,7 @@ constexpr Endpoint kGate{{0xc6120002}, 4789};
 constexpr config::ExtendedCommunity kTarget{0x0002fc5800000009};
 constexpr std::array<Ipv4Address, 2> kRouters{{{0x64400001}, {0x64400002}}};  // gateways, or ASBRs
 constexpr Ipv4Address kFarPe{0xcb007101};
+constexpr size_t kBatch = 32;
 constexpr uint8_t kCustomers = 150;  // their MACs end below the routers'
 
 struct Case {
@@ -72,7 +73,7 @@ struct Site {
   Site(Fib& fib, Case which) {
     for (uint8_t id = 1; id <= kCustomers; ++id) vrfs.push_back(load(fib, id, which.is_asbr));
     Random random{1};
-    for (uint16_t flow = 0; flow < 32 * kMaxBatch; ++flow)
+    for (uint16_t flow = 0; flow < 32 * kBatch; ++flow)
       frames.push_back(frame_for(1 + random.below(kCustomers), which, flow));
   }
 
@@ -83,18 +84,18 @@ struct Site {
 void user_space(benchmark::State& state, Case which) {
   Fib fib;
   const Site site(fib, which);
-  std::array<UserFrame, kMaxBatch> frames;
-  std::array<Packet, kMaxBatch> packets;
+  std::array<UserFrame, kBatch> frames;
+  std::array<Packet, kBatch> packets;
   Buffer sent(kMaxFrameBytes);
   const Nanos now = runtime::monotonic_now().time_since_epoch().count();
-  for (size_t next = 0; state.KeepRunningBatch(kMaxBatch);) {
-    for (size_t i = 0; i < kMaxBatch; ++i) {
+  for (size_t next = 0; state.KeepRunningBatch(kBatch);) {
+    for (size_t i = 0; i < kBatch; ++i) {
       const test::Sent& frame = site.frames[next++ % site.frames.size()];
       frames[i] = {frame.bytes};
       packets[i] = {now, raw(frame.port.vni), kSwitch.value, static_cast<u32>(frame.bytes.size())};
     }
     decide_batch(fib.memory(), frames, packets);
-    for (size_t i = 0; i < kMaxBatch; ++i) {
+    for (size_t i = 0; i < kBatch; ++i) {
       PERCH_CHECK(packets[i].verdict == Verdict::send);
       write_sent_frame(frames[i], packets[i], sent);
     }
