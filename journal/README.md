@@ -59,7 +59,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-limit-for-each-pe](a-limit-for-each-pe.md) | A customer with partners gives each other PE the whole of `limits.routes`, and `limits.memory_mb` bounds their sum. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
-| [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages halve a copy. |
+| [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages take a third off a copy in the benchmark, but not in a site. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [chains-and-aggregates](chains-and-aggregates.md) | A chain of policies is written out as one policy before a sandbox sees it. An aggregate remembers one longer route, and does not count them. |
@@ -1180,6 +1180,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
 | B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
+| BL1 | [After both borders of a full site are lost, its hosts are overloaded for two minutes](bug-both-borders-lost-overloads-the-hosts.md) | open |
 | CT16 | [One host's 3,000 DHCP replies a second stall the I/O node for 750 ms at a time, and other customers fail over](bug-dhcp-replies-swamp-the-gate.md) | fixed |
 | F37c | [Each host on a machine claimed all of its memory, whatever its cgroup allowed](bug-each-host-claims-the-machines-memory.md) | fixed |
 | F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |

@@ -1,6 +1,6 @@
 # A border's index gathers new prefixes, and a host's heap has huge pages
 
-Topic: routes. While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages halve a copy.
+Topic: routes. While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages take a third off a copy in the benchmark, but not in a site.
 
 ## The problem
 
@@ -36,6 +36,22 @@ The question for a whole machine is what else a border's host does in the start,
 `perchd` does not use that setting. `khugepaged` would fill up each huge page of which a part is still in use, so a drained host would grow back. Instead a host advises huge pages for what it maps beyond 32 MB, and takes the advice back around whatever it returns.
 
 A stream was read once in a round, 64 kB at most, and written 256 kB at a time. So a border's copy took 7,000 of its target's rounds. It now reads 256 kB.
+
+## In a site
+
+`full-site` with `host-5` and `host-6` drained too, on 32 cores, with all of the above and under `perf record`. Each is one run. Earlier machines converged in 68 to 73 s, and drained in 5.9 and 7.0.
+
+| seed | stolen | the start, s | the drain, s | verdict |
+| --- | --- | --- | --- | --- |
+| 91001 | 26% | 94 | 44 | failed: 15% of the packets were lost, from before the drain on |
+| 91002 | 2% | 61 | 5.2, for 352 seats | failed on lost packets, from before the drain on, and a route took 2.6 s |
+| 91003, as [`borders-lost`](bug-both-borders-lost-overloads-the-hosts.md) and without `perf` | not noted | 54 | | |
+
+**Where the rest of a route goes.** Of a border's thread in the start of the first run: the border 42%, half of it the index; the kernel 17%, of which waking others and fresh pages are a fifth each; MD5, TLS and the allocator 9%; copying bytes 6%; BGP's parsing 7%; other customers 4%.
+No other function has over 2%. So the site adds no one large cost to the benchmark's.
+
+**Where the drain goes,** in the second run. The two copies ran side by side, for 3.6 and 3.9 s, and catching up took 1.1 s. For the first 1.5 s the targets shared their cores with 350 other moves.
+**Huge pages did not make fresh pages cheaper there:** they were still 40% of a target's time, at 300 MB/s, which suggests that the hypervisor has to find each page too. Threads that touch them ahead might gain a second on such machines, and were not built.
 
 ## Wrong guesses
 

@@ -31,6 +31,7 @@ RUNS = [
     run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
     run("full-site-four-hosts", "borders", 86001,
         known_bug("KN121", f"{LOSS}|expect: (packets_lost|pps_delivered|worst_loss)")),
+    run("borders-lost", "borders", 91003, known_bug("BL1", f"{LOSS}|expect: worst_loss_window_ms")),
     run("machines-fail-on-one-machine", "borders", 99703),
     run("busy-gates-patched", "borders", 83413,
         known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms|excess_stall_ms)")),
