@@ -53,6 +53,8 @@ No other function has over 2%. So the site adds no one large cost to the benchma
 **Where the drain goes,** in the second run. The two copies ran side by side, for 3.6 and 3.9 s, and catching up took 1.1 s. For the first 1.5 s the targets shared their cores with 350 other moves.
 **Huge pages did not make fresh pages cheaper there:** they were still 40% of a target's time, at 300 MB/s, which suggests that the hypervisor has to find each page too. Threads that touch them ahead might gain a second on such machines, and were not built.
 
+`site_behind_bird` was run once, on only four cores: 73 s against 14.6, a ratio of 5.0. That cannot be compared with the 3.3 of 32 cores.
+
 ## Wrong guesses
 
 - **That the first version would halve a route.** It gained nothing. A quarter of its merge was `std::ranges::copy`, which g++ 12 does byte by byte, and its three lines for each prefix waited for the page tables one after another.

@@ -30,10 +30,12 @@ With a rack drained, each remaining node was then paused for 0.6 to 4 s. No step
 | a route's delay at 99%, ms | 410 | 119 |
 | the largest host, MB | 503 | 512 |
 
+A VPN of 800 was patched by rack on those cores in 45 s, with no loss or reset. Its worst route took 1.0 s, as the nodes waited for cores. One of 2,500 was still not played.
+
 Probing a PE once a minute unless one of its prefixes has another path would have left 104,000 a second for 2,500 members. The roll call has no model.
 
 **What is left.** With direct peering or several pairs, and between sites, each member still probes every other. Every member also holds a route to every other, so memory grows with the square in any case.
 
 **Until it is fixed.** With direct peering or several pairs, make a VPN of over a few hundred members in one site a hub and spokes, whose spokes do not import each other's routes.
 
-**Test.** `tests/forwarding/pe_watch_test.cc`: `LargeVpn.CostsNoMoreProbesThanASiteHasKeepalives`. The roll call has `tests/border/roll_call_test.cc`, and `VouchedVpn` beside that test.
+**Test.** `tests/forwarding/pe_watch_test.cc`: `LargeVpn.CostsNoMoreProbesThanASiteHasKeepalives`. The roll call has `tests/border/roll_call_test.cc` and `large_vpn_test.cc`, and `VouchedVpn` beside that test.

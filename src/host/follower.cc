@@ -133,13 +133,17 @@ void Follower::on_batch(Time now, const Batch& batch) {
   least_lag_ = std::min(least_lag_, lag);
 }
 
-// An owner that is asked again begins with the oldest batch that it has.
+// An owner that is asked again begins with the oldest batch that it has. Even a full host keeps as much as
+// any journal does.
 void Follower::keep_for_copy(Time now, const Batch& batch) {
   while (!ahead_.empty() && ahead_.back().position.index >= batch.position.index) ahead_.pop_back();
-  if (ahead_.empty() || ahead_.back().position != batch.previous || host_.room.is_full(now)) {
+  const bool has_room = ahead_bytes_ < Journal::kUsualBytes || !host_.room.is_full(now);
+  if (ahead_.empty() || ahead_.back().position != batch.previous || !has_room) {
     ahead_.clear();
     ahead_from_ = batch.previous;
+    ahead_bytes_ = 0;
   }
+  ahead_bytes_ += batch.bytes.size();
   ahead_.push_back({.position = batch.position,
                     .wanted_from = batch.wanted_from,
                     .bytes = copy_of(batch.bytes),

@@ -137,7 +137,8 @@ class Follower {
   Incarnation tried_source_{};
   std::unique_ptr<Download> download_;
   std::list<Queued> ahead_;  // the batches that have come during the download
-  Position ahead_from_;      // where the first of them leads on from
+  size_t ahead_bytes_ = 0;
+  Position ahead_from_;  // where the first of them leads on from
   uint64_t bytes_copied_ = 0;
   uint64_t bytes_judged_ = 0;
   Time judge_source_at_ = kNever;
