@@ -218,13 +218,16 @@ bool Fabric::is_steady(Time now, const Link& link) const {
          link.heartbeat_at_ == next_beat(link.heartbeat_at_);
 }
 
+bool Fabric::can_gather(const Link& to, size_t payload_bytes) const {
+  return to.header_round_ != round_ && to.watched_ && to.liveness_ == Liveness::up &&
+         wire::FabricHeader::kBytes + to.gathered_.size() + wire::RecordHeader::kBytes + payload_bytes <=
+             std::min(to.mtu_.datagram_bytes, batcher_.bundle_bytes());
+}
+
 MutableBytes Fabric::add_unhurried(Link& to, const wire::RecordHeader& header, size_t payload_bytes) {
   const size_t size = wire::RecordHeader::kBytes + payload_bytes;
-  const size_t gathered = to.gathered_.size() + size;
-  const bool waits =
-      to.header_round_ != round_ && to.watched_ && to.liveness_ == Liveness::up &&
-      wire::FabricHeader::kBytes + gathered <= std::min(to.mtu_.datagram_bytes, batcher_.bundle_bytes());
-  if (waits) to.gathered_.resize(gathered);
+  const bool waits = can_gather(to, payload_bytes);
+  if (waits) to.gathered_.resize(to.gathered_.size() + size);
   Writer out(waits ? MutableBytes(to.gathered_).last(size) : room(to, size));
   return wire::write(out, header, payload_bytes);
 }

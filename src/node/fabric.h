@@ -63,6 +63,9 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   void set_linger(Duration linger) { linger_ = linger; }
   [[nodiscard]] Duration linger() const { return linger_; }
 
+  // Then only packets and signals are worth a datagram of their own, and routine records wait for the beat.
+  [[nodiscard]] bool are_datagrams_dear() const { return 3 * linger_ > ownership::kHeartbeat; }
+
   // A busy peer is then doubted, and not up. That suits a gate whose hosts forward, as it has a stand-in to
   // turn to. Each doubt costs a visit to all of the peer's customers, which is more than the peer's own
   // round.
@@ -81,6 +84,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
 
   // The room for a record's payload, to be filled before the next call.
   MutableBytes add(Link& to, const wire::RecordHeader& header, size_t payload_bytes) {
+    if (are_datagrams_dear() && is_routine(header.kind) && can_gather(to, payload_bytes)) [[unlikely]]
+      return add_unhurried(to, header, payload_bytes);
     Writer out(room(to, wire::RecordHeader::kBytes + payload_bytes));
     to.is_hurried_ = true;
     return wire::write(out, header, payload_bytes);
@@ -178,6 +183,10 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   }
 
  private:
+  static bool is_routine(wire::RecordKind kind) {
+    return wire::is_segment(kind) || kind == wire::RecordKind::table || kind == wire::RecordKind::flooding;
+  }
+
   MutableBytes room(Link& to, size_t size) {
     if (to.header_round_ != round_) [[unlikely]]
       write_header(to);
@@ -189,6 +198,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   [[nodiscard]] Duration doubt_after() const { return stretched(ownership::kDoubtAfter); }
   [[nodiscard]] Duration own_stall(Time now) const;
   void write_header(Link& to);
+  [[nodiscard]] bool can_gather(const Link& to, size_t payload_bytes) const;
   [[nodiscard]] bool is_steady(Time now, const Link& link) const;
   void transmit(std::span<const Datagram> datagrams);
   void seal(Time now, Endpoint to, MutableBytes datagram);

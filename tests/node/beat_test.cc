@@ -79,6 +79,17 @@ TEST_F(Beat, AHurriedRecordTakesAlongWhatWasBeforeIt) {
   EXPECT_THAT(customers_at_host(), testing::ElementsAre(1, 2, 3));
 }
 
+TEST_F(Beat, WhereDatagramsAreDearOnlyAPacketLeavesBeforeIt) {
+  gate.fabric.set_linger(8ms);
+  gate.fabric.add(*watch, {wire::RecordKind::table, CustomerId{1}}, 1);
+  gate.fabric.add(*watch, {wire::RecordKind::segment, CustomerId{2}}, 1);
+  gate.poll();
+  EXPECT_THAT(customers_at_host(), testing::IsEmpty());
+  add(3, /*is_hurried=*/true);
+  gate.poll();
+  EXPECT_THAT(customers_at_host(), testing::ElementsAre(1, 2, 3));
+}
+
 TEST_F(Beat, NoMoreThanADatagramWaitsForIt) {
   for (uint32_t customer = 1; customer <= 3; ++customer) add(customer, /*is_hurried=*/false, 500);
   gate.poll();

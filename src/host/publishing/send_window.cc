@@ -80,7 +80,8 @@ void SendWindow::transmit(Bytes message) {
 }
 
 void SendWindow::restart_timer(Time now) {
-  timeout_ = ownership::kHeartbeat;
+  // Where datagrams are dear, a chunk and its answer each wait for their sender's beat and their reader's.
+  timeout_ = fabric_.are_datagrams_dear() ? ownership::kRepeat : ownership::kHeartbeat;
   retransmit_at_ = now + fabric_.stretched(timeout_);
 }
 
