@@ -145,11 +145,17 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
 
 TEST_F(Etcd, APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver) {
   ASSERT_EQ(commit({.puts = {{keys::kLeader, "us"}}}).outcome, Outcome::committed);
+  // As in a controller, the pulse is given a member that has answered. A handshake would take from its second.
+  const std::shared_ptr member = pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls));
+  grpc::ClientContext context;
+  limit_call(context, 30s);
+  pb::RangeResponse answer;
+  ASSERT_TRUE(member->Range(&context, quorum_probe(""), &answer).ok());
   const auto beats_while = [&](const std::string& leader, Duration longest_step, const auto& step) {
     const StoreRevision before = read(keys::kLeader)->revision;
     {
       Pulse pulse("", longest_step);
-      pulse.use(pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls)));
+      pulse.use(member);
       pulse.begin_step(leader);
       step();
     }
