@@ -122,6 +122,33 @@ TEST_F(BorderHostsTest, APatchCopiesABorderAhead) {
   EXPECT_EQ(site.stage.copies, copies);
 }
 
+class ManyGates : public BorderHostsTest {
+ protected:
+  ManyGates() : BorderHostsTest({.io_nodes = 24, .hosts = 8}) {}
+
+  int customers_at(const std::string& gate) {
+    return static_cast<int>(std::ranges::count_if(site.customers(), [&](const Json& each) { return each["gate"] == gate; }));
+  }
+};
+
+TEST_F(ManyGates, ABordersGateIsLeftToItAlsoAfterAMove) {
+  provision(240, 100);
+  site.run_for(30s);
+  const std::string first = host_of("border:a", "gate");
+  EXPECT_EQ(customers_at(first), 0);
+  EXPECT_EQ(customers_at(host_of("border:b", "gate")), 0);
+
+  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", {first}}}).status, 200);
+  site.run_for(40s);
+  const std::string second = host_of("border:a", "gate");
+  ASSERT_NE(second, first);
+  EXPECT_EQ(customers_at(second), 0);
+
+  const Json settled = site.customers();
+  site.run_for(60s);
+  for (const Json& each : settled) EXPECT_EQ(host_of(each["name"], "gate"), each["gate"]);
+}
+
 class FewBorderHosts : public BorderHostsTest {
  protected:
   FewBorderHosts() : BorderHostsTest({.hosts = 8, .host_memory_mb = 1024}) {}

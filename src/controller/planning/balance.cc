@@ -186,8 +186,11 @@ void Balance::clear_for_border(const Node& host, BorderHosts::Excess excess) {
         is_pinned(customer, host))
       continue;
     const Charge& charge = *std::ranges::find(customer.charges, &host, &Charge::node);
-    if (!charge.leaving)
+    if (host.record.role == Role::io) {
+      candidates.emplace_back(charge.load != 0, &customer);
+    } else if (!charge.leaving) {
       candidates.emplace_back(excess.bytes > 0 ? charge.memory : charge.cpu_us_per_s, &customer);
+    }
   }
   std::ranges::stable_sort(candidates, std::greater(), [](const auto& each) { return each.first; });
   int64_t left = excess.bytes > 0 ? excess.bytes : excess.cpu_us_per_s;

@@ -73,8 +73,8 @@ std::string lost_path(const Customer& customer, const Node& node) {
 }
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.
-bool is_sound_gate(const Node& node) {
-  return node.record.role == Role::io && node.in_service() && !node.overloaded &&
+bool is_sound_gate(const Node& node, const BorderHosts& borders) {
+  return node.record.role == Role::io && node.in_service() && !node.overloaded && !borders.is_kept_for_a_border(node) &&
          !node.paths.lost.has_one_for_all_customers() && !node.paths.poor.has_one_for_all_customers();
 }
 
@@ -96,8 +96,9 @@ Census census_of_gates(const Fleet& fleet) {
   Census census;
   int gates = 0;
   int favoured = 0;
+  const BorderHosts borders(fleet);
   for (const auto& [name, node] : fleet.nodes()) {
-    if (!is_sound_gate(node)) continue;
+    if (!is_sound_gate(node, borders)) continue;
     census.mean += static_cast<double>(node.usage.customers);
     census.fewest = std::min(census.fewest, node.usage.customers);
     ++gates;
@@ -112,8 +113,9 @@ Census census_of_gates(const Fleet& fleet) {
 const Node* emptiest_quiet_gate(uint32_t group, const Fleet& fleet) {
   const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
   const Node* emptiest = nullptr;
+  const BorderHosts borders(fleet);
   for (const auto& [name, node] : fleet.nodes()) {
-    if (!is_sound_gate(node) || node.group != group || node.usage.load > mean_load) continue;
+    if (!is_sound_gate(node, borders) || node.group != group || node.usage.load > mean_load) continue;
     if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
   }
   return emptiest;
@@ -306,6 +308,7 @@ class Search {
   // nodes would take all the load. So one whose capacity is not known is held to its share.
   [[nodiscard]] bool lacks_headroom(const Node& node, const Means& means) const {
     if (would_exceed_capacity(customer_, node, vacancy_.seat == Seat::shadow ? owner_ : nullptr)) return true;
+    if (border_hosts_.is_kept_for_a_border(node)) return true;
     if (vacancy_.seat != Seat::gate || node.capacity_pps != 0) return false;
     return LoadSpread{.mean = means.own_load + load_}.is_excessive(node.usage.load + load_);
   }
@@ -540,8 +543,9 @@ LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
   int64_t count = 0;
   int64_t lightest = 0;
   int64_t heaviest = 0;
+  const BorderHosts borders(fleet);
   for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != role_for(seat) || !node.in_service()) continue;
+    if (node.record.role != role_for(seat) || !node.in_service() || borders.is_kept_for_a_border(node)) continue;
     total += node.usage.load;
     heaviest = std::max(heaviest, node.usage.load);
     lightest = count++ == 0 ? node.usage.load : std::min(lightest, node.usage.load);

@@ -63,6 +63,7 @@ const Node* best_standby(const Customer& customer, const Members& members, const
     fitting.emplace_back(&node, load);
     total += load + customer.load(Role::io);
   }
+  const BorderHosts borders(fleet);
   const auto rank = [&](const std::pair<const Node*, int64_t>& entry) {
     const Node& node = *entry.first;
     const double share = static_cast<double>(entry.second * std::ssize(fitting)) / static_cast<double>(total);
@@ -72,7 +73,7 @@ const Node* best_standby(const Customer& customer, const Members& members, const
     const auto [fails_with_gate, fails_with_owner] = rack_risk_of(node, members, fleet);
     return std::tuple(hosts_missed(node, members, fleet), is_worse(customer, node, members, fleet),
                       fails_with_gate, would_exceed_capacity(customer, node, gate), fails_with_owner,
-                      !is_in_group, !is_favoured, entry.second,
+                      borders.is_kept_for_a_border(node), !is_in_group, !is_favoured, entry.second,
                       mix(raw(node.process().incarnation) + raw(customer.id)));
   };
   return fitting.empty() ? nullptr : std::ranges::min(fitting, {}, rank).first;
