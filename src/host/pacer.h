@@ -18,7 +18,8 @@ class Pacer {
   // For long round trips. It is kLongestQueue on a one-core machine's 0.6 Gbit/s.
   static constexpr size_t kLeastWindowBytes = 512 << 10;
 
-  explicit Pacer(const node::Settings& settings) : limit_{settings.copy_bytes_per_s, 2ms + settings.linger} {}
+  explicit Pacer(const node::Settings& settings) : limit_{settings.copy_bytes_per_s, 2ms + settings.linger},
+        least_window_(kLeastWindowBytes * (1 + 3 * settings.linger / kLongestQueue)) {}
 
   // A copy has an equal part of the window for as long as it holds one of these.
   using Share = std::shared_ptr<const void>;
@@ -28,7 +29,7 @@ class Pacer {
   size_t on_moved(Time now, size_t bytes) {
     const Duration elapsed = now - std::exchange(moved_at_, now);
     lately_moved_ = lately_moved_ * kLongestQueue.count() / (kLongestQueue + elapsed).count() + bytes;
-    return std::max(lately_moved_, kLeastWindowBytes) / std::max<size_t>(shares_.use_count() - 1, 1);
+    return std::max(lately_moved_, least_window_) / std::max<size_t>(shares_.use_count() - 1, 1);
   }
 
   // Whether the operator has set `copy_mb_per_s`.
@@ -49,6 +50,7 @@ class Pacer {
 
  private:
   Rate limit_;
+  size_t least_window_;  // a chunk and its answer wait out three pauses of hosts that linger
   TokenBucket bucket_;
   Share shares_ = std::make_shared<bool>();
   size_t lately_moved_ = 0;
