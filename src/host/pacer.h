@@ -18,7 +18,8 @@ class Pacer {
   // For long round trips. It is kLongestQueue on a one-core machine's 0.6 Gbit/s.
   static constexpr size_t kLeastWindowBytes = 512 << 10;
 
-  explicit Pacer(const node::Settings& settings) : limit_{settings.copy_bytes_per_s, 2ms + settings.linger},
+  explicit Pacer(const node::Settings& settings)
+      : limit_{settings.copy_bytes_per_s, 2ms + settings.linger},
         least_window_(kLeastWindowBytes * (1 + 3 * settings.linger / kLongestQueue)) {}
 
   // A copy has an equal part of the window for as long as it holds one of these.

@@ -127,7 +127,8 @@ class ManyGates : public BorderHostsTest {
   ManyGates() : BorderHostsTest({.io_nodes = 24, .hosts = 8}) {}
 
   int customers_at(const std::string& gate) {
-    return static_cast<int>(std::ranges::count_if(site.customers(), [&](const Json& each) { return each["gate"] == gate; }));
+    return static_cast<int>(
+        std::ranges::count_if(site.customers(), [&](const Json& each) { return each["gate"] == gate; }));
   }
 };
 

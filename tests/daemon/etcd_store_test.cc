@@ -145,7 +145,8 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
 
 TEST_F(Etcd, APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver) {
   ASSERT_EQ(commit({.puts = {{keys::kLeader, "us"}}}).outcome, Outcome::committed);
-  // As in a controller, the pulse is given a member that has answered. A handshake would take from its second.
+  // As in a controller, the pulse is given a member that has answered. A handshake would take from its
+  // second.
   const std::shared_ptr member = pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls));
   grpc::ClientContext context;
   limit_call(context, 30s);

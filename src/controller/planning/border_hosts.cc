@@ -55,7 +55,8 @@ std::optional<bool> BorderHosts::is_relieved(const Customer& customer, Seat seat
   if (excess_with(customer, seat, to) != Excess{}) return false;
   const Excess excess = excess_with(customer, seat, from);
   if (excess == Excess{}) return std::nullopt;
-  return seat == Seat::gate || excess.bytes > 0 || excess_by(to, {0, customer.cpu_us_per_s(seat)}).cpu_us_per_s == 0;
+  return seat == Seat::gate || excess.bytes > 0 ||
+         excess_by(to, {0, customer.cpu_us_per_s(seat)}).cpu_us_per_s == 0;
 }
 
 }  // namespace perch::controller

@@ -6,7 +6,8 @@
 // has left over. So such a host is kept at most half busy, and keeps Customer::reserved_bytes() free. Neither
 // is a condition: they decide between hosts that fit, and customers leave only for a host that has room.
 //
-// A border's gate carries a session of every customer, and all are reset if it is overloaded for a hold time. So a site with many I/O nodes leaves a border's gate to it alone.
+// A border's gate carries a session of every customer, and all are reset if it is overloaded for a hold time.
+// So a site with many I/O nodes leaves a border's gate to it alone.
 
 #include "controller/site/customer.h"
 
@@ -14,7 +15,8 @@ namespace perch::controller {
 
 class BorderHosts {
  public:
-  // By how much a host that has a border is too full, and too busy. A gate is too busy by one for each customer.
+  // By how much a host that has a border is too full, and too busy. A gate is too busy by one for each
+  // customer.
   struct Excess {
     int64_t bytes = 0;
     int64_t cpu_us_per_s = 0;

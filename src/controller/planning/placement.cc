@@ -74,8 +74,9 @@ std::string lost_path(const Customer& customer, const Node& node) {
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.
 bool is_sound_gate(const Node& node, const BorderHosts& borders) {
-  return node.record.role == Role::io && node.in_service() && !node.overloaded && !borders.is_kept_for_a_border(node) &&
-         !node.paths.lost.has_one_for_all_customers() && !node.paths.poor.has_one_for_all_customers();
+  return node.record.role == Role::io && node.in_service() && !node.overloaded &&
+         !borders.is_kept_for_a_border(node) && !node.paths.lost.has_one_for_all_customers() &&
+         !node.paths.poor.has_one_for_all_customers();
 }
 
 // Of the customers on the gates in service.
@@ -545,7 +546,8 @@ LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
   int64_t heaviest = 0;
   const BorderHosts borders(fleet);
   for (const auto& [name, node] : fleet.nodes()) {
-    if (node.record.role != role_for(seat) || !node.in_service() || borders.is_kept_for_a_border(node)) continue;
+    if (node.record.role != role_for(seat) || !node.in_service() || borders.is_kept_for_a_border(node))
+      continue;
     total += node.usage.load;
     heaviest = std::max(heaviest, node.usage.load);
     lightest = count++ == 0 ? node.usage.load : std::min(lightest, node.usage.load);

@@ -289,7 +289,8 @@ void Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
   if (customer.steering != Kind::open) return send(customer, frame);
   if (plane == Plane::data) customer.target.link->add_work(work_factor_ * customer.attachment.acl_cost());
   customer.count_received(frame);
-  send(customer, frame, plane == Plane::data || !(fabric_.are_datagrams_dear() || may_wait_for_beat(now, customer, frame)));
+  send(customer, frame,
+       plane == Plane::data || !(fabric_.are_datagrams_dear() || may_wait_for_beat(now, customer, frame)));
 }
 
 [[gnu::noinline]] void Dispatcher::answer_for_absent_owner(Time now, Customer& customer,
