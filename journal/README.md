@@ -1219,7 +1219,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN126 | [A gate that falls silent can cost its customers over 100 ms of packets](bug-silent-gate-costs-over-100-ms.md) | open |
 | KN127 | [With borders and a slow leader, a patch takes over twice as long, and loses packets](bug-slow-leader-prolongs-a-patch.md) | open |
 | KN128 | [A site of 40,000 sessions with BFD has not been patched whole on 32 cores](bug-large-site-does-not-start.md) | open |
-| KN129 | [On 32 cores, a full site loses half of its 2 million packets a second in standard VXLAN](bug-standard-vxlan-loses-packets-at-full-rate.md) | open |
+| KN129 | [On 32 cores, a full site loses a third of its 2 million packets a second in standard VXLAN](bug-standard-vxlan-loses-packets-at-full-rate.md) | open |
 | KN130, KN117, KN118, KN58 | [The whole fleet loses packets and sessions on 1,000 small machines, and does not start on one](bug-fleet-loses-packets-and-sessions.md) | open |
 | L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
 | L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |

@@ -54,4 +54,50 @@ One program held several designs, changed between them every 37 ms, and timed ea
 - **The cache** gains 20% more. [Its entry](route-cache.md) had guessed that user space needs none.
 - **The pipeline lost 10%.** Each of 13 frames took another stage in each turn, so that memory would be read while others compute. But the samples lie behind the prefetches: here one that misses the TLB holds up what follows, and only a burst of them overlaps.
 - **A session's segment** is recognised first, and skips what is for ARP, BFD and strangers. Asking for its records in two rounds took it from 503, 574 and 581 ns to 420, 471 and 465. The shorter path was not timed by itself.
+- **Asking for all customers of a group together,** and not as each frame is parsed, took 2% off the gate. A lone prefetch had waited for the TLB.
+- Huge pages for the I/O node's heap (`MALLOC_CONF=thp:always`) gained about 1%, within the noise, for a fifth more memory. Not taken.
 - Not timed by themselves: huge pages for the tables' first 4 MB, which hold both caches; and three bits for each of a customer's own addresses in its filter. With one bit, 11% of packets walked a cold trie in vain.
+
+## What is left is datagrams
+
+Six gates in `full-site-four-hosts`, with the pipeline, took 4.6 cores:
+
+| | cores |
+| --- | --- |
+| sending to 16 switches | 0.98 |
+| the tables | 0.84 |
+| receiving | 0.49 |
+| sending to 33 hosts and 5 gates, which wakes them | 0.43 |
+| parsing, and writing frames | 0.42 |
+| what hosts send: segments and tables | 0.32 |
+| control frames from outside | 0.31 |
+| waking, counters, reports and the rest | 0.8 |
+
+We had guessed that cheaper packets would show in a gate's CPU time. They hardly do: a gate that has time to spare makes more rounds, until it answers each of the lab's 32,000 bundles a second with one of its own.
+So **three quarters busy did not mean a quarter of slack,** and only waiting saves datagrams. With `linger_us` changed for the I/O nodes alone, one run each:
+
+| `linger_us` | one gate's share: cores | typical delay, ms | the full site: I/O nodes' CPU, s | delay, typical; at 99%, ms |
+| --- | --- | --- | --- | --- |
+| 300, at 3a4c58bd | 0.63 | 0.38 | | |
+| **300** | 0.57 | 0.37 | 211, with 7% stolen | 0.51; 2.4 |
+| 600 | 0.50 | 0.58 | | |
+| 1,000 | 0.50 | 0.90 | 184, with 4% stolen | 1.02; 4.1 |
+| 2,000 | 0.43 | 1.34 | | |
+
+The goal, 0.6 of 0.2.1's CPU time, would take about 2,000, and three times the delay. That frees no capacity, as a gate that is behind has long rounds anyway. So the default stays, and **the goal is missed.**
+Nor did we give the I/O node a second thread: the scenarios give it one core.
+
+## Standard VXLAN
+
+One run each with these changes, and 7 to 8% of the CPU time stolen. `full-site-plain` lost 30% (seed 87003), and `ten-million` 29% (seed 87004). No I/O node had time to spare. In the first, of an I/O node's core:
+
+| | % |
+| --- | --- |
+| the receive queue, which needs about 40 | 27 |
+| sending segments, each a datagram that crosses the veth and is delivered to the lab | 24 |
+| sending to hosts | 12 |
+| receiving | 8 |
+| the rest of the thread | 20 |
+
+One route change is up to 28 segments and as many ACKs, so a gate has about 45,000 a second each way. Perch's own code has under a tenth of the core for them, so the kernel's socket is what must go: AF_XDP is untried for segments alone.
+Moving their delivery to the lab's cores (RPS) **lost**: with one gate's share the thread took 0.43, 0.38, 0.38 and 0.36 of a core without, and 0.43, 0.50, 0.45 and 0.40 with it, in turns.

@@ -76,6 +76,15 @@ We had guessed that a hit would be cheap. But busy entries lie one to a line, so
 So a table with more routes than the cache has slots is left to its trie. Its packets still pay about 25 ns for the three rounds, and that machine's noise hides whether they pay more.
 `gate_vs_linux` and `gate_vs_ovs` thus stay where they were, and miss their goals. What is left there is instructions, of which no step has over a fifth.
 
+Such a table's packets now skip the three rounds. Three gates took the benchmark's load at once on one core, so that the machine's noise slowed all alike. In ns of softirq:
+
+| | 0.2.1 | with the rounds | without |
+| --- | --- | --- | --- |
+| skewed | 682, 603, 621 | 838, 662, 670 | 779, 651, 650 |
+| every prefix alike | 616, 607, 601 | 688, 665, 668 | 608, 625, 656 |
+
+The last two also read labelled Ethernet, and end BFD. Small tables that stay in the processor's cache still pay 5 to 14%. The cache stays, as a gate with many circuits is the case that fills a core, and gains 25%.
+
 ## Why it is never wrong
 
 An entry stands for one call of `longest_match`, and for nothing after it. Only a change to that trie can outdate it.

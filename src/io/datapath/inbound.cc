@@ -156,7 +156,6 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
     wire::Frame& frame = arrivals_[arrived_].frame = {{vni, datagram.peer.address}, bytes};
     wire::remove_tags(frame, rewritten_[arrived_]);
-    prefetch_line(arrivals_[arrived_].match.customer = classifier_.addressee_of(frame.bytes));
     if (reachability_.take_reply(now, frame, datagram.bytes[0] == wire::kBundleMark)) [[unlikely]]
       return;
     if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, arrived_))
@@ -174,7 +173,10 @@ void Inbound::finish_group() {
 }
 
 // Returns the others, in their order.
-std::span<Inbound::Arrival> Inbound::take_transit(Time now, std::span<Arrival> group) {
+[[gnu::flatten]] std::span<Inbound::Arrival> Inbound::take_transit(Time now, std::span<Arrival> group) {
+  for (Arrival& arrival : group) arrival.match.customer = classifier_.addressee_of(arrival.frame.bytes);
+  // Together, as one that misses the TLB holds up all but its like.
+  for (const Arrival& arrival : group) prefetch_line(arrival.match.customer);
   for (auto& [frame, match, is_taken] : group) {
     is_taken = false;
     Customer* customer = match.customer;
