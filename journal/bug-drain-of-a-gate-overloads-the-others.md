@@ -27,6 +27,14 @@ With two gates and 950,000 packets a second, nearly all one customer's, the drai
 
 A queued frame is also copied once now, where its block used to grow by doubling and be zeroed first. That is a small part of what it costs to queue.
 
+**A gate that queued stayed behind.** A queued frame costs two or three times as much as one that is forwarded at once, and all of a customer's are queued until its backlog is empty.
+One gate with 700,000 packets a second, five sixths of them one customer's, ran for 45% of the time, and twice for 15% of 120 ms. It lost 106,000 and 692,000 packets, with two seeds. It now reads in the order of arrival until frames have waited 100 ms, and lost none with either.
+A backlog that is shed is also shortened to nothing, so that the cheap way opens again. That has shown no clear gain: with a pulse of 0.5 s, both changes took the loss from 1.6 to 0.6 million with one seed, and from 1.0 to 1.4 with another.
+
+**The scenario has not passed, and has not been played on a quiet machine since.** With seed 91002 and 39% of the time stolen, the gates were overloaded from the first second. It lost 37 million packets, reordered 434,003 and reset 2,115 sessions.
+One packet went by a route that had been withdrawn, and two changes of config were replaced before they took effect. 3a4c58bd, with 19% stolen on the same machine, lost 6.2 million, reordered 11,941 and reset none. So a regression is not ruled out.
+The reordering is not traced. Old gates lagged by over the second for which [a new one waits](bug-lagging-old-gate-reorders-packets.md), and owners were late with their announcements.
+
 A fixed number of moves at once cannot do: even one at a time takes a fifth of a core, and where etcd is slow it would make a drain of idle gates take minutes. A rate would rest on what a move and a packet cost today.
 
 **Until it is fixed.** Drain I/O nodes outside the peak, or keep them under half busy.

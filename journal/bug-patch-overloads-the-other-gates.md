@@ -12,6 +12,9 @@ Ten cores cannot judge it: the lab and 19 nodes shared them, a node waited for a
 **Played again** on 32 cores that ran nothing else, with the same seed, once, with adb467ed. It failed: 2.3% of the packets were lost, and 0.38% of the light customers'. No session was reset.
 `worst_loss_window_ms` was 1,793, against 50, and `excess_stall_ms` was 5,841, against 500. `steps.1.packets_lost` was 1.8 million, against none. 0.2.1 was not played, for lack of time.
 
+With [paced terms](bug-drain-of-a-gate-overloads-the-others.md) and cheaper packets it passed, in one run with seed 91003 and 3% of the time stolen. It lost 70,163 packets, all after the rack was killed, and reordered 206.
+It stays open until more seeds have passed.
+
 **Until it is fixed.** Have enough I/O nodes for the peak with a rack down. Set `capacity_pps`, and heed what `perch drain --dry-run` says is short.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k busy-gates-patched`. It needs the whole machine.

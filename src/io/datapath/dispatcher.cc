@@ -27,6 +27,9 @@ constexpr Duration kLongestBurst = kLongestHold / 2;
 // To queue a frame costs more than to forward it. In a spell without end every customer's would be queued,
 // and the gate would never catch up.
 constexpr Duration kLongestSpell = 20ms;
+// Nor might it once its busiest customer's are, as that lasts until the backlog is empty. So a gate first
+// tries to catch up in the order of arrival.
+constexpr Duration kLongestSharedWait = 100ms;
 constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
 constexpr uint64_t kLongestSurplus = uint64_t{kFramesInSpell} * kRoundsPerHeavyTurn;
 constexpr size_t kLightBytes = 64 << 10;
@@ -331,7 +334,8 @@ void Dispatcher::send(const Customer& customer, const wire::Frame& frame, bool i
       customer.shed_from = std::min(customer.shed_from, before);
     watch_backlog(now, customer);
   }
-  if (before >= std::max(customer.shed_from, kModestBytes)) return drop(Drop::overload);
+  if (before >= std::max(customer.shed_from, customer.goes_by_table ? 0 : kModestBytes))
+    return drop(Drop::overload);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
     return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
@@ -355,7 +359,8 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
   const Duration wait = load_.is_behind ? now - network_.drained_at(runtime::Socket::outside) : Duration{};
-  is_far_behind_ = load_.is_overloaded && wait > kLongestSpell;
+  is_far_behind_ = load_.is_overloaded && wait > (has_been_far_behind_ ? kLongestSpell : kLongestSharedWait);
+  has_been_far_behind_ = load_.is_overloaded && (has_been_far_behind_ || is_far_behind_);
   has_been_late_ |= wait > fabric_.stretched(kLongestSpell);
   excuse_stall(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
@@ -421,8 +426,9 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   held_bytes_ -= block.bytes();
   has_been_late_ |= load_.is_overloaded && customer.goes_by_table && now - block.since() > kLongestSpell;
   // A shed backlog is shortened by degrees, until its frames are in time and it has room for a handover.
-  if (customer.shed_from != SIZE_MAX &&
-      (now - block.since() > kLongestBurst || customer.shed_from > kMaxBytesBehindWindow))
+  // One that goes by its table is shortened to nothing: its queue alone may be what the gate has no time for.
+  if (customer.shed_from != SIZE_MAX && (customer.goes_by_table || now - block.since() > kLongestBurst ||
+                                         customer.shed_from > kMaxBytesBehindWindow))
     customer.shed_from -= std::min(customer.shed_from, block.bytes() / 8 * (useless ? 7 : 4));
   Backlog kept;  // a block can be more work than a whole window
   readmit(customer, block, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {

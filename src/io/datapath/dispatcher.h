@@ -125,8 +125,9 @@ class Dispatcher final : private TableForwarder::Listener {
   std::vector<Customer*> in_review_;  // those whose path may be about to change
   std::optional<Time> drained_at_;    // as of this round, once asked
 
-  runtime::Load load_;          // as of the last round
-  bool is_far_behind_ = false;  // likewise
+  runtime::Load load_;                // as of the last round
+  bool is_far_behind_ = false;        // likewise
+  bool has_been_far_behind_ = false;  // in this overload
   bool has_been_late_ = false;
   uint32_t spell_ = 0;
   Time ran_at_{};
