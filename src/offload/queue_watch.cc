@@ -1,7 +1,6 @@
 #include "offload/queue_watch.h"
 
 #include <algorithm>
-#include <fstream>
 #include <functional>
 #include <utility>
 
@@ -16,8 +15,6 @@ using Sample = ShareControl::Sample;
 
 // With fewer in a sample, whatever fills the core's queue is not this node's.
 constexpr uint64_t kLeastPackets = 300;
-
-std::map<uint32_t, CoreTimes> read_core_times() { return parse_core_times(std::ifstream("/proc/stat")); }
 
 uint64_t take_growth(const uint64_t& counter, uint64_t& seen) {
   const uint64_t value = fib::once(counter);
@@ -69,7 +66,7 @@ void QueueWatch::read_queues(std::span<Sample> samples) {
   const auto is_busy = [](const Sample& sample) { return sample.packets >= kLeastPackets; };
   const auto queues_before = std::exchange(queues_, {});
   if (std::ranges::any_of(samples, is_busy))
-    queues_ = parse_queue_counters(std::ifstream("/proc/net/softnet_stat"), std::ifstream("/proc/softirqs"));
+    queues_ = parse_queue_counters(softnet_.read(), softirqs_.read());
   for (const auto& [core, counters] : queues_) {
     const auto before = queues_before.find(core);
     if (before == queues_before.end() || core >= samples.size() || !is_busy(samples[core])) continue;
@@ -81,7 +78,7 @@ void QueueWatch::read_queues(std::span<Sample> samples) {
 
   const auto times_before = std::exchange(times_, {});
   if (std::ranges::any_of(samples, &Sample::has_full_polls) || std::ranges::any_of(samples, &Sample::shed))
-    times_ = read_core_times();
+    times_ = parse_core_times(stat_.read());
   for (const auto& [core, times] : times_) {
     const auto before = times_before.find(core);
     if (before == times_before.end() || core >= samples.size()) continue;
@@ -91,7 +88,7 @@ void QueueWatch::read_queues(std::span<Sample> samples) {
 }
 
 void QueueWatch::measure(Duration span) {
-  const auto before = std::exchange(measured_times_, read_core_times());
+  const auto before = std::exchange(measured_times_, parse_core_times(stat_.read()));
   Duration most{};
   for (const auto& [core, times] : measured_times_) {
     if (core >= cores_.size()) continue;

@@ -39,6 +39,9 @@ class QueueWatch {
 
   std::span<fib::Lane> lanes_;
   std::vector<Core> cores_;
+  CounterFile softnet_{"/proc/net/softnet_stat"};
+  CounterFile softirqs_{"/proc/softirqs"};
+  CounterFile stat_{"/proc/stat"};
   std::map<uint32_t, QueueCounters> queues_;  // empty unless the last sample read them
   std::map<uint32_t, CoreTimes> times_;       // likewise
   std::map<uint32_t, CoreTimes> measured_times_;

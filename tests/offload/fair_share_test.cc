@@ -3,7 +3,6 @@
 #include "fib/fair_share.h"
 
 #include <deque>
-#include <sstream>
 
 #include <gtest/gtest.h>
 
@@ -219,18 +218,31 @@ TEST(ShareControl, TellsAQueueThatStandsBesideABusyThreadFromOnesThatLeaveItTheR
 }
 
 TEST(CoreCounters, AreReadByTheCoresNumberThoughOneIsOffline) {
-  const auto queues = parse_queue_counters(
-      std::istringstream("1f 0 3 0 0 0 0 0 0 4 0 0 0 0 0\nffffffff a 3 0 0 0 0 0 0 4 0 0 2\n"),
-      std::istringstream(" CPU0 CPU1 CPU2\n NET_TX: 1 2 3\n NET_RX: 40 50 60\n BLOCK: 7 8 9\n"));
+  const auto queues =
+      parse_queue_counters("1f 0 3 0 0 0 0 0 0 4 0 0 0 0 0\nffffffff a 3 0 0 0 0 0 0 4 0 0 2\n",
+                           " CPU0 CPU1 CPU2\n NET_TX: 1 2 3\n NET_RX: 40 50 60\n BLOCK: 7 8 9\n");
   ASSERT_EQ(queues.size(), 2u);
   EXPECT_EQ(std::tie(queues.at(2).processed, queues.at(2).dropped, queues.at(2).polls),
             std::tuple(UINT32_MAX, 10u, 60u));
-  const auto times = parse_core_times(
-      std::istringstream("cpu  9 9 9 9 9 9 9 9 0 0\ncpu2 1 2 3 40 5 60 7 8 0 0\nintr 1 2 3 4 5 6 7 8\n"));
+  const auto times =
+      parse_core_times("cpu  9 9 9 9 9 9 9 9 0 0\ncpu2 1 2 3 40 5 60 7 8 0 0\nintr 1 2 3 4 5 6 7 8\n");
   ASSERT_EQ(times.size(), 1u);
   EXPECT_EQ(times.at(2).idle, 45u);
   EXPECT_EQ(times.at(2).threads, 6u);
   EXPECT_EQ(times.at(2).interrupts, 67u);
+}
+
+TEST(CoreCounters, AreReadWholeAndAnewFromAFileThatStaysOpen) {
+  CounterFile stat("/proc/stat");
+  CounterFile softnet("/proc/net/softnet_stat");
+  CounterFile softirqs("/proc/softirqs");
+  const std::string first(stat.read());
+  EXPECT_NE(first.find("\nsoftirq "), std::string::npos) << "its last line";
+  std::this_thread::sleep_for(30ms);
+  EXPECT_NE(stat.read(), first);
+  for (int turn = 0; turn < 2; ++turn)
+    EXPECT_EQ(parse_queue_counters(softnet.read(), softirqs.read()).size(), parse_core_times(first).size());
+  EXPECT_EQ(CounterFile("/proc/no-such-file").read(), "");
 }
 
 }  // namespace
