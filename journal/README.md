@@ -358,6 +358,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OS6 | [A damaged key hid a customer from the export and from the next leader](bug-damaged-key-hides-a-record.md) | fixed |
 | OS7 | [Just after members were removed by hand, a change was acknowledged on one disk](bug-acknowledged-on-one-disk.md) | fixed |
 | OS9 | [With the first name server down, a controller never reached an etcd that is given by name](bug-etcd-behind-a-dead-name-server.md) | fixed |
+| OW2, OW3 | [A linked folder, or a variable that was not set, deleted customers](bug-folder-and-empty-variable-delete-customers.md) | fixed |
 | RF1 | [Two good controllers of three did not regain a quorum while the third was down](bug-majority-waits-for-the-dead-controller.md) | fixed |
 | S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
 | S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
@@ -948,6 +949,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP12, RC4 | [`perch events --follow` drops events without a word if its reader pauses during a drain](bug-follow-drops-events.md) | fixed |
 | OP13 | [A node that was "safe to switch off" has a `blocked` drain once it is off, and the status advises `perch undrain`](bug-drained-and-switched-off.md) | fixed |
 | OP15 | [`perch incidents` fails during an election, and calls the site unreachable](bug-incidents-in-an-election.md) | fixed |
+| OW1 | [A patch's worst interruption lacks the moves of gates, and handovers that were called off](bug-worst-interruption-lacks-gates-moves.md) | open |
+| OW7, OW8 | [A patch's report left out skipped nodes, handovers and moves](bug-patch-report-says-too-little.md) | fixed |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
 | P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
@@ -1088,6 +1091,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP4 | [A patch took a hub's silent router for one that chose its reset](bug-patch-reads-one-page-of-peers.md) | fixed |
 | OP7 | [A resumed patch left nodes on another build than it named](bug-going-back-with-resume.md) | fixed |
 | OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | fixed |
+| OW4, OW5, OW6 | [A patch died with its terminal, and a resume minded neither its window nor another site's check](bug-patch-dies-with-its-terminal.md) | fixed |
 | PC1 | [A drain could cut the borders off from their reflector, and say "safe to switch off"](bug-path-to-a-borders-reflector-is-not-watched.md) | fixed |
 | PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](bug-flooding-switch-blocks-a-drain.md) | fixed |
 | PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](bug-command-restarts-twice.md) | fixed |

@@ -31,9 +31,12 @@ class Syntax : public CommandLine {
   }
 
  private:
+  // A script's variable that is not set must not stand for the default, which may reach much further.
+  static std::string not_empty(const std::string& text) { return text.empty() ? "is empty" : ""; }
+
   CLI::Option* add_customer_option(CLI::App& command, const char* description) {
     return command.add_option("--customer", arguments_.customer, description)
-        ->check([](const std::string& name) { return name.empty() ? "is empty" : ""; })
+        ->check(not_empty)
         ->type_name("[SITE/]NAME");
   }
 
@@ -46,6 +49,7 @@ class Syntax : public CommandLine {
     app_.add_option("--site", arguments_.api.sites,
                     "Which of those sites; by default all. A name can say so too: ams/host-3")
         ->envname("PERCH_SITE")
+        ->check(not_empty)
         ->type_name("NAME,...");
     add_duration(app_, "--patience", arguments_.api.patience_s,
                  "How long each of several sites has to answer, or is unreachable")
@@ -109,8 +113,10 @@ class Syntax : public CommandLine {
         ->required();
     auto& keeping = add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm");
     add_customer_option(keeping, "The one that has changed this customer")
-        ->excludes(keeping.add_option("revision", arguments_.revision,
-                                      "By default the latest such, if no other is open"));
+        ->excludes(keeping
+                       .add_option("revision", arguments_.revision,
+                                   "By default the latest such, if no other is open")
+                       ->check(not_empty));
     auto& past = add("history", history, "The latest revisions of the config, or what one of them changed",
                      "history 12");
     add_customer_option(past, "Only those that have changed this customer")
@@ -118,12 +124,15 @@ class Syntax : public CommandLine {
     auto& undoing =
         with_edit_options(add("rollback", rollback, "Make the config what it was, as a new revision",
                               "rollback --customer acme --check"));
-    auto* to = undoing.add_option("revision", arguments_.revision,
-                                  "By default the one before the latest, if that is yours");
+    auto* to = undoing
+                   .add_option("revision", arguments_.revision,
+                               "By default the one before the latest, if that is yours")
+                   ->check(not_empty);
     auto* one =
         add_customer_option(undoing, "Only this customer; by default its last change, if that is yours");
     undoing.add_option("--only", arguments_.only_revision, "Undo this one revision, and keep the later ones")
         ->type_name("REVISION")
+        ->check(not_empty)
         ->excludes(to, one);
     undoing.add_flag("--unchecked", arguments_.unchecked,
                      "Do not compare its public prefixes with the other sites'");

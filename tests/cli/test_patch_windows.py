@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import yaml
+from perch_program import Perch
 from test_answers import controller, keys, perch_for  # noqa: F401
 from test_patch_promises import Site, site  # noqa: F401
 
@@ -113,3 +115,78 @@ def test_a_reset_in_the_soak_stops_it(site: Site) -> None:  # noqa: F811
     site.steps = [lambda: None, lambda: site.reset("path")]
     report = report_of(site.patch("--rack", "io-1", "--soak", "1m", "--json", exits=1))
     assert (report["other_resets"], report["unchecked"], report["left"]) == ({"acme": 1}, ["io-1"], ["io-0"])
+
+
+def test_a_resume_repeats_no_soak_that_would_outlast_its_window(site: Site) -> None:  # noqa: F811
+    site.patch("--check", "false", exits=1)
+    began = time.monotonic()
+    report = report_of(site.patch("--resume", "--soak", "20s", "--until", "+10s", "--json", exits=3))
+    assert (report["outcome"], report["unchecked"], report["overran_s"]) == ("window_ended", ["io-0"], 0)
+    assert time.monotonic() - began < 20
+
+
+def test_a_repeated_check_that_outlasts_the_window_is_an_overrun(site: Site) -> None:  # noqa: F811
+    site.patch("--check", "false", exits=1)
+    assert report_of(site.patch("--resume", "--check", "sleep 3", "--until", "+2s", "--json", exits=3))["overran_s"] > 0
+
+
+def test_a_node_that_is_skipped_is_reported_as_left_and_as_out_of_service(site: Site) -> None:  # noqa: F811
+    site.patch(first="false", exits=1)
+    site.patch("--resume", "--skip", "io-0", "--until", "+1m", exits=3)
+    report = report_of(site.patch("--resume", "--skip", "io-0", "--json"))
+    assert (report["patched"], report["left"], report["out_of_service"]) == (["io-1"], ["io-0"], ["io-0"])
+
+
+def test_a_handover_is_reported_though_the_gate_has_moved_since(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    moved = {"kind": "moved", "customer": "acme", "sequence": 1}
+    events = [moved | {"age_s": 3600, "pause_s": 0.3}, moved | {"age_s": 0, "pause_s": 0.02}, moved | {"age_s": 0}]
+    site.perch = perch_for(controller(
+        lambda target: (200, {"events": events}) if "kind=moved" in target else site.answer(target)))
+    report = report_of(site.patch("--json"))
+    assert (report["worst_interruption_s"], report["worst_interrupted"]) == (0.02, "acme")
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_a_wave_is_seen_back_into_service_though_nobody_reads_on(site: Site, hangs_up: bool) -> None:  # noqa: F811
+    folder = site.folder
+    run = f"touch {folder}/began; until test -e {folder}/gone; do sleep 0.05; done; echo >>{folder}/{{node}}"
+    command = site.perch.command("patch", "--log", folder / "log", "--run", run, "--soak", "1s", "--rack", "io-0")
+    with subprocess.Popen(command, env=site.perch.environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                          preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL)) as patch:
+        while not (folder / "began").exists() and patch.poll() is None:
+            time.sleep(0.05)
+        assert patch.stdout
+        patch.stdout.close()
+        if hangs_up:
+            patch.send_signal(signal.SIGHUP)
+        (folder / "gone").touch()
+    (report,) = site.perch.json("patch-report", "--log", folder / "log")["patches"]
+    assert (report["patched"], report["out_of_service"]) == (["io-0"], [])
+    assert report["outcome"] == ("told_to_stop" if hangs_up else "racks_finished")
+
+
+def test_a_run_that_is_killed_in_a_reboot_has_counted_the_drains_moves(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    heard: list[str] = []
+    site.perch = perch_for(controller(
+        lambda target: (200, {"moves": 7 * any("/drain" in path for path in heard)}) if target == "/v1/moves"
+        else site.answer(target), heard=heard))
+    site.patch(first="sleep 2; kill -KILL $PPID", exits=-signal.SIGKILL)
+    (report,) = site.perch.json("patch-report", "--log", site.folder / "log")["patches"]
+    assert (report["outcome"], report["out_of_service"], report["moves"]) == ("killed", ["io-0"], 7)
+
+
+def test_a_resume_repeats_a_failed_check_before_it_touches_another_site(
+        keys: Path, controller: Any, tmp_path: Path) -> None:  # noqa: F811
+    (entry,) = yaml.safe_load((keys / "admin.yaml").read_text())["sites"]
+    sites = {name: Site(tmp_path / name) for name in ("ams", "fra")}
+    for played in sites.values():
+        played.folder.mkdir()
+    (tmp_path / "fleet.yaml").write_text(yaml.safe_dump(
+        {"sites": [entry | {"name": name, "api": [controller(played.answer)]} for name, played in sites.items()]}))
+    perch = Perch(tmp_path / "fleet.yaml")
+    night = "patch", "--log", tmp_path / "log", "--run", f"echo >>{tmp_path}/{{site}}/{{node}}", "--check", "false"
+    perch(*night, "--rack", "fra/io-1", exits=1)
+    said = perch(*night, "--resume", exits=1).stderr
+    assert not list(sites["ams"].folder.iterdir()) and "fra: the check of io-1 exited" in said

@@ -187,6 +187,29 @@ def test_a_folder_is_one_revision_and_all_its_mistakes_are_listed(perch, tmp_pat
     assert (done["created"], done["unchanged"]) == (["one", "butcher"], 1)
 
 
+@pytest.mark.parametrize("command", [["rollback", "--only", ""], ["rollback", ""], ["confirm", ""],
+                                     ["patch", "--site", "", "--run", "true", "--dry-run"]])
+def test_an_empty_variable_does_not_stand_for_the_default(perch, command):
+    assert "is empty" in perch(*command, exits=2).stderr
+
+
+def test_pruning_by_a_folder_passes_over_none_of_its_customers(perch, tmp_path):
+    first, second, *rest = perch.json("get", "config")["customers"]
+    folder, elsewhere = tmp_path / "site", tmp_path / "elsewhere"
+    folder.mkdir()
+    elsewhere.mkdir()
+    (folder / "linked").symlink_to(elsewhere)
+    for file, customers in (elsewhere / "a.yaml", [first]), (folder / "B.YAML", [second]), (folder / "c.yaml", rest):
+        file.write_text(document(*customers))
+    prune = "apply", "-f", folder, "--prune", "--check"
+    assert "0 created, 0 changed, 5 unchanged" in perch(*prune).stdout
+
+    (folder / "c.yaml").write_text(document())
+    assert "c.yaml: has no customers" in perch(*prune, exits=2).stderr
+    elsewhere.rename(tmp_path / "gone")
+    assert "linked: is a link that leads nowhere" in perch(*prune, exits=2).stderr
+
+
 def test_a_backup_is_private_and_restores_identities_and_passwords(perch, tmp_path):
     file = tmp_path / "site.backup"
     perch("token", "create", "night-shift", "--role", "operator", "--out", tmp_path / "operator.yaml")

@@ -7,6 +7,7 @@
 #include <map>
 #include <sstream>
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
@@ -30,10 +31,14 @@ std::vector<std::string> files_at(const std::string& path) {
   namespace fs = std::filesystem;
   if (std::error_code ignored; !fs::is_directory(path, ignored)) return {path};
   std::vector<std::string> files;
-  for (auto each = fs::recursive_directory_iterator(path); each != fs::end(each); ++each) {
-    const fs::path extension = each->path().extension();
+  // What is passed over here is deleted by --prune.
+  for (fs::recursive_directory_iterator each(path, fs::directory_options::follow_directory_symlink);
+       each != fs::end(each); ++each) {
+    const std::string extension = absl::AsciiStrToLower(each->path().extension().string());
     if (each->path().filename().string().starts_with('.')) {
       each.disable_recursion_pending();
+    } else if (std::error_code error; !each->exists(error)) {
+      give_up(Cause::bad_input, "{}: is a link that leads nowhere", each->path().string());
     } else if ((extension == ".yaml" || extension == ".yml" || extension == ".json") &&
                !each->is_directory()) {
       files.push_back(each->path());

@@ -140,8 +140,15 @@ void refuse_if_any(const std::set<std::string>& found, std::string_view advice) 
 
 }  // namespace
 
-std::vector<Delivery> address(const Target& target, const std::vector<std::string>& paths) {
+std::vector<Delivery> address(const Arguments& arguments, const std::vector<std::string>& paths) {
+  const Target& target = arguments.api;
   std::vector<ConfigFile> files = read_configs(paths);
+  // A generator that fails tends to leave an empty list, which the site cannot see among the others.
+  for (const ConfigFile& file : files) {
+    if (arguments.prune && files.size() > 1 && !file.document.site && file.document.customers.empty())
+      file.refuse(0,
+                  "has no customers, so pruning would delete any that it had; if that is meant, remove it");
+  }
   std::vector<Delivery> deliveries;
   if (!is_fleet(target)) {
     deliveries.push_back({join(std::move(files)), Client(target)});

@@ -14,7 +14,7 @@ struct Delivery {
 
 // Each file goes to the only site chosen, or the one that it names, or the one that has all its customers.
 // Those for one site are joined.
-std::vector<Delivery> address(const Target& target, const std::vector<std::string>& paths);
+std::vector<Delivery> address(const Arguments& arguments, const std::vector<std::string>& paths);
 
 // Against every site in the fleet file, chosen or not. They are asked only if a file brings a number of its
 // own that its site does not have yet. Throws a Failure at any collision that is not there already.

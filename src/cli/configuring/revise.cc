@@ -206,7 +206,7 @@ void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delive
 
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
-  std::vector<Delivery> deliveries = address(arguments.api, files);
+  std::vector<Delivery> deliveries = address(arguments, files);
   for (Delivery& delivery : deliveries) check_that_backup_is_the_sites(arguments, delivery);
   if (std::vector<Delivery> others = check_against_fleet(arguments, deliveries); !others.empty()) {
     rehearse(arguments, deliveries, path, query);
@@ -301,7 +301,7 @@ void apply(const Arguments& arguments) {
 }
 
 void diff(const Arguments& arguments) {
-  std::vector<Delivery> deliveries = address(arguments.api, arguments.files);
+  std::vector<Delivery> deliveries = address(arguments, arguments.files);
   if (deliveries.size() > 1)
     give_up(Cause::bad_input, "these files are for several sites; compare one at a time");
   auto& [file, client] = deliveries.front();

@@ -45,13 +45,32 @@ void note_end(PatchReport& report, const Failure& failure) {
 
 void list_nodes(PatchReport& report, const Site& site, const PatchLog& log) {
   report.patched = report.left = report.out_of_service = {};
-  for (const auto* nodes : {&site.nodes, &site.later}) {
-    for (const Json& node : *nodes) {
-      const std::string name = node.at("name");
-      const Stage stage = log.find(site.name(), name).stage;
-      (stage == Stage::done ? report.patched : report.left).push_back(name);
-      if (stage != Stage::done && stage != Stage::untouched) report.out_of_service.push_back(name);
-    }
+  Names names;
+  for (const Json& node : site.nodes) names.push_back(node.at("name"));
+  // Of the other roles, only those that an earlier run has touched belong to the patch.
+  for (const std::string& name : site.left_out) {
+    const auto is_it = [&](const Json& node) { return node.at("name") == name; };
+    if (has(site.excused, name) || std::ranges::any_of(site.later, is_it) ||
+        log.find(site.name(), name).stage != Stage::untouched)
+      names.push_back(name);
+  }
+  for (const std::string& name : names) {
+    const Stage stage = log.find(site.name(), name).stage;
+    (stage == Stage::done ? report.patched : report.left).push_back(name);
+    if (stage != Stage::done && stage != Stage::untouched) report.out_of_service.push_back(name);
+  }
+}
+
+// A terminal may hang up, or the reader of a pipe end, while nodes are out of service. fmt::print would
+// throw.
+void go_on_if_stderr_fails() {
+  const auto write_if_able = [](void*, const char* text, size_t size) {
+    std::ignore = write(STDERR_FILENO, text, size);
+    return static_cast<ssize_t>(size);
+  };
+  if (FILE* lenient = fopencookie(nullptr, "w", {.write = write_if_able})) {
+    std::setvbuf(lenient, nullptr, _IONBF, 0);
+    stderr = lenient;
   }
 }
 
@@ -372,7 +391,8 @@ class SitePatch {
     for (const std::string& node : nodes) {
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
-      if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
+      // Not by fmt::print, which throws if nobody reads it.
+      if (!arguments_.json) std::puts(fmt::format("{} {} is patched", site_.name(), node).c_str());
     }
     // What is left of an earlier run's wave says nothing of a whole one.
     if (is_whole) note_wave_time(to_seconds(stopwatch.elapsed()));
@@ -484,6 +504,9 @@ class SitePatch {
       }
     }
     if (options_.tries_out() && !nodes.empty()) {
+      if (!has_taken_nodes_ && options_.soak_s >= tally_.window_left_s())
+        stop("window_ended", "too little of the window is left for the soak and check of " + listed(names));
+      has_taken_nodes_ = true;
       phase_ = Phase::trying_out;
       publish_report();
       wait_until_all_is_well();
@@ -494,7 +517,7 @@ class SitePatch {
     }
     report_.unchecked.clear();
     phase_ = Phase::between_waves;
-    promises_.note_outages();
+    promises_.note_interruptions();
     update_moves();
     publish_report();
   }
@@ -527,6 +550,7 @@ class SitePatch {
     wait_until_all_is_well();
     // A drained host is used again by a customer that has no other.
     wait_until_drained(nodes, drains, /*again=*/true);
+    update_moves();  // for the report of a run that is killed in the reboot
   }
 
   void wait_until_drained(const Names& nodes, Json& drains, bool again = false) {
@@ -703,7 +727,7 @@ class SitePatch {
   PatchReport& report_;
   Promises promises_;
   Phase phase_ = Phase::between_waves;
-  bool has_taken_nodes_ = false;  // in this run
+  bool has_taken_nodes_ = false;  // in this run, if only to try them out
   bool has_earlier_command_ = false;
 };
 
@@ -773,13 +797,16 @@ void print_reports(const Arguments& arguments, const std::vector<PatchReport>& r
               {"sites", list}});
 }
 
-void fail_if_stopped(const std::vector<PatchReport>& reports, const PatchLog& log, const Tally& tally) {
+void fail_if_stopped(const std::vector<Site>& sites, const std::vector<PatchReport>& reports,
+                     const PatchLog& log, const Tally& tally) {
   std::string troubles;
   bool has_nodes_out = false;
-  for (const PatchReport& report : reports) {
+  for (size_t i = 0; const PatchReport& report : reports) {
+    const Names& skipped = sites[i++].excused;
     if (!report.reason.empty() && report.outcome != "not_begun")
       troubles += fmt::format("{}: {}\n", report.site, report.reason);
-    has_nodes_out |= !report.out_of_service.empty();
+    has_nodes_out |=
+        std::ranges::any_of(report.out_of_service, [&](const auto& node) { return !has(skipped, node); });
   }
   if (troubles.empty()) return;
   if (!log.has_touched_a_node()) log.remove();
@@ -812,7 +839,13 @@ void patch(const Arguments& arguments) {
   }
   if (arguments.dry_run) return list_steps(arguments, sites, until ? format_local_time(*until) : "");
 
+  go_on_if_stderr_fails();
   PatchLog log(options.log, options.resume);
+  // What has failed in one site may be wrong with the patch itself, so that site comes first again.
+  std::ranges::stable_partition(sites, [&](const Site& site) {
+    const auto report = log.find_report(site.name());
+    return report && !(report->unchecked.empty() && report->out_of_service.empty());
+  });
   Tally tally{.until = until};
   std::vector<PatchReport> reports;
   for (const Site& site : sites) {
@@ -826,7 +859,7 @@ void patch(const Arguments& arguments) {
   tally.done_before = tally.done;
   patch_sites(arguments, sites, log, tally, reports);
   print_reports(arguments, reports, tally);
-  fail_if_stopped(reports, log, tally);
+  fail_if_stopped(sites, reports, log, tally);
   const bool has_racks_left = !std::ranges::all_of(reports, is_finished);
   if (!has_racks_left) close_log(arguments, reports, log);
   if (arguments.json) return;

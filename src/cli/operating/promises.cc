@@ -42,6 +42,33 @@ void Promises::check_now_and_then() {
   if (!checked_at_ || Clock::now() >= *checked_at_ + kCheckInterval) check();
 }
 
+void Promises::note_interruptions() {
+  note_outages();
+  note_handovers();
+}
+
+void Promises::note_pause(const std::string& customer, double pause_s) {
+  if (pause_s <= report_.longest_pause_s) return;
+  report_.longest_pause_s = pause_s;
+  report_.longest_paused = customer;
+}
+
+// A customer shows only the last pause at its present gate, and a rack's wave moves the gate too.
+void Promises::note_handovers() {
+  const auto asked_at = Clock::now();
+  Query query{{"kind", "moved"}, {"within_s", std::to_string((asked_at - handovers_read_at_) / 1s + 2)}};
+  for (size_t read = 0;; query["skip"] = std::to_string(read)) {
+    const Json page = client_.get("/v1/events", query);
+    for (const Json& event : page.value("events", Json::array())) {
+      ++read;
+      if (event.contains("pause_s") && from_seconds(event.at("age_s")) <= Clock::now() - began_at_)
+        note_pause(event.at("customer"), event.at("pause_s"));
+    }
+    if (page.value("earlier", 0) == 0) break;
+  }
+  handovers_read_at_ = asked_at;
+}
+
 void Promises::note_outages() {
   const Json answer = client_.get("/v1/incidents");
   for (const Json& incident : answer.value("incidents", Json::array())) {
@@ -57,7 +84,7 @@ void Promises::note_outages() {
 void Promises::look_back() {
   Doubts ignored;
   if (checked_at_) check_customers(ignored);
-  note_outages();
+  note_interruptions();
 }
 
 // A failover is over between two looks, but the node that caused it is still there to see.
@@ -97,10 +124,7 @@ void Promises::check_customers(Doubts& doubts) {
       doubts[subject + " is not protected"] = is_recovering_ ? kForEver : kUnprotected;
     const double pause_s = customer.value("pause_s", 0.0);
     double& last_pause_s = pauses_s_.try_emplace(id, pause_s).first->second;
-    if (std::exchange(last_pause_s, pause_s) != pause_s && pause_s > report_.longest_pause_s) {
-      report_.longest_pause_s = pause_s;
-      report_.longest_paused = name;
-    }
+    if (std::exchange(last_pause_s, pause_s) != pause_s) note_pause(name, pause_s);
     if (const auto resets = reset_counter_.take(customer)) {
       note_resets(name, *resets, doubts);
     } else {

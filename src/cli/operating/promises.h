@@ -34,8 +34,8 @@ class Promises {
   // The same, but not more often than the figures change.
   void check_now_and_then();
 
-  // Takes into the report what faults have cost since the patch began to watch.
-  void note_outages();
+  // Takes into the report what faults and handovers have cost since the patch began to watch.
+  void note_interruptions();
 
   // Brings the report up to date, and judges nothing.
   void look_back();
@@ -45,6 +45,9 @@ class Promises {
   using Doubts = std::map<std::string, Duration>;  // and how long each may last
 
   void note_resets(const std::string& customer, const ResetCounter::Resets& resets, Doubts& doubts);
+  void note_pause(const std::string& customer, double pause_s);
+  void note_outages();
+  void note_handovers();
   void check_customers(Doubts& doubts);
   void check_nodes(Doubts& doubts);
 
@@ -60,6 +63,7 @@ class Promises {
   std::map<std::string, Clock::time_point> doubted_since_;
   std::optional<Clock::time_point> checked_at_;
   Clock::time_point began_at_ = Clock::now();
+  Clock::time_point handovers_read_at_ = began_at_;
 };
 
 }  // namespace perch::cli

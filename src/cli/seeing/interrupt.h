@@ -15,6 +15,8 @@ class Interrupt {
         std::signal(caught, SIG_DFL);
       });
     }
+    // A terminal that hangs up may say so twice, and nohup has it ignored.
+    if (std::signal(SIGHUP, [](int) { raised_ = 1; }) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);
   }
 
   [[nodiscard]] bool raised() const { return raised_ != 0; }
