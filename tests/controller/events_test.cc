@@ -2,6 +2,7 @@
 
 #include "controller/site/events.h"
 
+#include "controller/site/event_store.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -16,6 +17,17 @@ void patch(TestSite& site, int number) {
 }
 
 size_t count_patch_events(TestSite& site) { return site.get("/v1/events?kind=patch&limit=0")["earlier"]; }
+
+// The keys of the segments that hold the events of no customer once more, or of all others. Oldest first.
+std::vector<std::string> segments(TestSite& site, bool of_no_customer) {
+  const Stored stored = *decode_state(site.etcd.list(keys::kState));
+  std::vector<std::string> found;
+  for (const auto& [number, value] : stored.events) {
+    if (decode<EventSegment>(value).value().of_no_customer.empty() != of_no_customer)
+      found.push_back(keys::events(number));
+  }
+  return found;
+}
 
 TEST(StoredEvents, AreAllThereAfterALeaderResigns) {
   TestSite site;
@@ -36,7 +48,8 @@ TEST(StoredEvents, TakeBoundedRoomAndNoWriteWhileNothingHappens) {
   const Listing before = site.etcd.list(kSegments);
   size_t bytes = 0;
   for (const Entry& segment : before.entries) bytes += segment.value.size();
-  EXPECT_LE(before.entries.size(), 313);
+  EXPECT_LE(segments(site, /*of_no_customer=*/false).size(), 313);
+  EXPECT_LE(segments(site, /*of_no_customer=*/true).size(), 17);
   EXPECT_LT(bytes, 1 << 20);
 
   site.run_for(5s);
@@ -45,15 +58,20 @@ TEST(StoredEvents, TakeBoundedRoomAndNoWriteWhileNothingHappens) {
   EXPECT_NEAR(count_patch_events(site), Events::kKept, 100);
 }
 
-TEST(StoredEvents, ThatAreDamagedStopNoLeader) {
+size_t count_patch_events_after_damage(bool of_no_customer) {
   TestSite site;
   site.provision("acme", 1);
   for (int number = 0; number < 100; ++number) patch(site, number);
   site.run_for(2s);
-  site.etcd.apply({.puts = {{std::string(kSegments) + "1", "damaged"}}});
+  site.etcd.apply({.puts = {{segments(site, of_no_customer).at(1), "damaged"}}});
   site.replace_leader();
-  ASSERT_TRUE(site.settles());
-  EXPECT_EQ(count_patch_events(site), 200 - 64);
+  EXPECT_TRUE(site.settles());
+  return count_patch_events(site);
+}
+
+TEST(StoredEvents, ThatAreDamagedStopNoLeader) {
+  EXPECT_EQ(count_patch_events_after_damage(/*of_no_customer=*/false), 200 - 64);
+  EXPECT_EQ(count_patch_events_after_damage(/*of_no_customer=*/true), 200);
 }
 
 TEST(Events, AreSelectedByNodeAndByAge) {

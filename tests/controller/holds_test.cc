@@ -270,8 +270,9 @@ auto are(Names held, const Names& others) {
 TEST(HeldKeys, EveryKeyOfACustomerIsHeldOrDrawsNothing) {
   EXPECT_THAT(keys_of<config::Customer>(),
               are({"tenant", "identity", "vpn", "internet", "public_prefixes", "circuits", "policies"},
-                  {"name", "description", "neighbours", "static_routes", "advertise_connected", "max_paths",
-                   "prefix_lists", "acls", "limits", "expected_routes", "preferred_host", "border_pair"}));
+                  {"name", "description", "neighbours", "static_routes", "aggregates", "advertise_connected",
+                   "max_paths", "prefix_lists", "acls", "limits", "expected_routes", "preferred_host",
+                   "border_pair"}));
   EXPECT_THAT(keys_of<config::Identity>(), are({"address", "label"}, {"mac", "rd"}));
   EXPECT_THAT(keys_of<config::Vpn>(), are({"import_targets", "export_targets", "shared_targets"},
                                           {"import_policy", "export_policy", "hold_s", "backbone_filter",

@@ -35,8 +35,9 @@ def test_the_page_can_be_followed(world):
     office.machine.attach(1009, ["10.9.0.2/30"], site.io_addresses)
     office.serve(65009, [Session("10.9.0.1", 64500, families=["ipv4"])], {}, [Route(OFFICE)])
     old_pe = start_old_pe(world, core)
-    cut_over = PAGE.with_name("migration.md").read_text().split("Once the old PE's route")[0].replace("64600:9", "64500:9")
-    page = (PAGE.read_text() + cut_over).replace("192.0.2.40", core.address).replace("192.0.2.20", office.machine.address)
+    cut_over = PAGE.with_name("migration.md").read_text().split("Once the old PE's route")[0]
+    page = PAGE.read_text() + cut_over.replace("64600:9", "64500:9")
+    page = page.replace("192.0.2.40", core.address).replace("192.0.2.20", office.machine.address)
 
     def run(script):
         if not script.startswith("perch "):
