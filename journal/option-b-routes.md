@@ -37,3 +37,12 @@ Wrong guess: that an ASBR sends only routes with its own next hop. FRR sends the
 ## At full size
 
 The question for 32 cores: does `drain-150` pass with four paths for each route, and does the loss of an ASBR cost under 1.5 s with its tables?
+
+One run each, on 32 cores with 1% and 3% stolen, at 480,000 packets a second and 10 million routes. Both passed.
+
+| scenario | packets lost | longest gap | resets | |
+| --- | --- | --- | --- | --- |
+| `drain-150-asbrs` | 0 of 20.3 million | none; a stall of 48 ms | 0 | The drain took 2.97 s, and told the ASBRs nothing. The start took 85 s. |
+| `asbr-lost` | 105,265 of 28.6 million | 845 ms | 8, of the lost ASBR | Customers' routers were told nothing. |
+
+Packets recover long before routes do. While the lost ASBR's routes went and came back, route changes took 6.6 s at the 99th percentile and 37 s at worst, against 90 ms and 255 ms in the drain.

@@ -341,14 +341,16 @@ PERCH_FIB_INLINE void find_route(const Memory& memory, Packet& p) {
 
 // --- Step 4: the flow's next hop. Sets `hop`.
 
-// See Group::own_next_hops.
+// See Group::own_next_hops. What an ASBR sends never goes on.
 template <class Memory>
 PERCH_FIB_INLINE Hop route_from_backbone(const Memory& memory, Packet& p, Hop best) {
   constexpr u32 kMaxNesting = 12;
   const TableRecord& table = memory.template at<VrfRecord>(p.vrf).table;
   if ((best.word & Hop::kAllowsTransit) != 0 && once(table.allows_transit) != 0) {
     const Ref pe = find(memory, table.pes, ipv4_key(p.tunnel_source));
-    if (pe != 0 && once(memory.template at<PeRecord>(pe).has_routes) != 0) return best;
+    if (pe != 0 && once(memory.template at<PeRecord>(pe).has_routes) != 0 &&
+        once(memory.template at<PeRecord>(pe).is_asbr) == 0)
+      return best;
   }
   Match match = p.route;
   for (u32 nesting = 0; nesting < kMaxNesting; ++nesting) {

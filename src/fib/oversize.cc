@@ -43,7 +43,13 @@ std::optional<Packet> find_way_back(Memory memory, UserFrame received, const Pac
   const u32 label = get<u32>(&received.bytes[packet.packet_at - sizeof(u32)]) >> 12;
   const bool is_from_internet = label != once(memory.at<VrfRecord>(packet.vrf).label);
   if (is_from_internet && (error.hop.word & Hop::kInternet) == 0) return std::nullopt;
-  return find_way(memory, error) && error.neighbour_mac != 0 ? std::optional(error) : std::nullopt;
+  if (!find_way(memory, error) || error.neighbour_mac == 0) return std::nullopt;
+  // Likewise between an ASBR and any other PE.
+  const bool involves_asbr = packet.is_from_asbr != 0 || error.is_to_asbr != 0;
+  if (involves_asbr && packet.is_from_backbone != 0 && error.is_to_backbone != 0 &&
+      error.pe != packet.tunnel_source)
+    return std::nullopt;
+  return error;
 }
 
 void count_too_big(Memory memory, Packet packet) { drop(memory, packet, Drop::too_big); }

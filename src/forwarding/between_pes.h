@@ -3,6 +3,7 @@
 // When a packet from one PE may go on to another. The sandbox's two paths, the gate's table and traces all go
 // by this.
 
+#include "config/asbrs.h"
 #include "config/packed.h"
 #include "config/remote_pes.h"
 #include "routing/table.h"
@@ -23,8 +24,9 @@ inline bool allows_transit(const routing::Table& table, const config::Packed& co
 inline routing::Match lookup_from_backbone(const routing::Table& table, const config::Packed& config,
                                            const IpAddress& destination, Ipv4Address sender) {
   // The table sends nothing on for a sender that it does not know.
-  return table.lookup_from_backbone(destination, may_know_strangers(config) ? Ipv4Address{} : sender,
-                                    config.route_targets());
+  const bool ends_here =
+      may_know_strangers(config) || config::asbr_at(config.outline().site, sender) != nullptr;
+  return table.lookup_from_backbone(destination, ends_here ? Ipv4Address{} : sender, config.route_targets());
 }
 
 }  // namespace perch::forwarding

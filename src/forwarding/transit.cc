@@ -145,19 +145,23 @@ std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& sourc
     return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, others.front()).next_hops;
   }
   if (!lead_to_backbone(best)) return best;
-  // All ASBRs lead to one core, and nothing shows which of its PEs the packet is from.
-  const auto is_asbr = [this](const routing::NextHop& hop) { return interfaces_.is_asbr(hop.address.v4()); };
-  if (interfaces_.is_asbr(tunnel_source_) && std::ranges::all_of(best, is_asbr)) return best;
   const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
   if (sender != best.end()) return {sender, 1};
+  // Only with one tenant and one target each way are all PEs of one VPN, as a split hub's two halves are to
+  // its spoke.
+  const config::Vpn& vpn = config.outline().customer.vpn;
+  const bool has_one_vpn =
+      !may_know_strangers(config) && vpn.import_targets.size() <= 1 && vpn.export_targets.size() <= 1;
+  const auto is_asbr = [this](const routing::NextHop& hop) { return interfaces_.is_asbr(hop.address.v4()); };
+  const bool is_from_asbr = interfaces_.is_asbr(tunnel_source_);
+  if (is_from_asbr || std::ranges::any_of(best, is_asbr)) {
+    const auto back = at_sender();
+    return back.empty() && is_from_asbr && has_one_vpn && std::ranges::all_of(best, is_asbr) ? best : back;
+  }
   // answer() keeps these to the Internet, where any gateway will do.
   if (is_from_internet_) return best;
-  // No route shows whose PE that is. Only with one tenant and one target each way are all of one VPN, as a
-  // split hub's two halves are to its spoke.
-  const config::Vpn& vpn = config.outline().customer.vpn;
-  if (is_one_way_pe(now_, tunnel_source_, interfaces_, table) && !may_know_strangers(config) &&
-      vpn.import_targets.size() <= 1 && vpn.export_targets.size() <= 1)
-    return best;
+  // No route shows whose PE that is.
+  if (is_one_way_pe(now_, tunnel_source_, interfaces_, table) && has_one_vpn) return best;
   const auto onward = lookup_from_backbone(table, config, source, tunnel_source_).next_hops;
   if (lead_to_backbone(onward)) return onward;
   if (const auto back = at_sender(); !back.empty() || may_know_strangers(config)) return back;

@@ -263,6 +263,8 @@ void Paths::withhold_received() {
 
 bool Paths::carries_all(Entry entry, std::span<const ExtendedCommunity> targets) {
   const auto has_targets = [&](PathId path) {
+    // The core is sent only external customers' routes, so no other PE may reach it by way of us.
+    if (config::is_from_asbr(source_of(path).via.rd)) return false;
     const PackedAttributes& attributes = (*this)[(*this)[path].received];
     return std::ranges::all_of(targets, [&](ExtendedCommunity target) { return attributes.has(target); });
   };

@@ -17,7 +17,10 @@ TEST(FastPath, DoesWhatTheSandboxWouldWithEveryKindOfPacket) {
     ASSERT_EQ(differential.run(), "") << "seed " << seed;
     for (const auto& [outcome, times] : differential.outcomes) outcomes[outcome] += times;
   }
-  constexpr size_t kPuntAndWaysToForward = 1 + 2 * 3 * 3 + 1;
+  for (const char* way : {"IPv4 from ASBR to tunnel", "IPv6 from ASBR to tunnel", "IPv4 from ASBR to ASBR",
+                          "IPv6 from ASBR to ASBR"})
+    EXPECT_FALSE(outcomes.contains(way)) << way;
+  constexpr size_t kPuntAndWaysToForward = 1 + 2 * (3 * 3 - 2) + 1;
   EXPECT_EQ(outcomes.size(), kPuntAndWaysToForward + kDropSlots - std::ranges::count(kDropNames, ""))
       << testing::PrintToString(outcomes);
 }

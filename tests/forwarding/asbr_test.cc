@@ -83,7 +83,20 @@ TEST_F(Asbrs, AreOneHopWhateverTheLabelsTtl) {
   EXPECT_THAT(from(kFirst, inward, {100, 1}),
               ElementsAre("west to 192.0.2.2: udp 10.7.0.1 > 10.1.0.1 ttl 63"));
   EXPECT_THAT(from(kSecond, udp({.from = "10.7.0.1", .to = "10.1.0.1", .ttl = 1}), {100, 255}),
+              ElementsAre("core to 100.64.0.22: label 702, icmp 11/0 192.0.2.1 > 10.7.0.1"));
+}
+
+TEST_F(Asbrs, AreAnsweredByWayOfAnotherOnlyWithinOneVpn) {
+  const Prefix route = prefix("10.7.0.0/16");
+  edge.table.withdraw(border, config::rd_by_way_of(ip(kSecond).v4(), {}), {&route, 1});
+  const Buffer expiring = udp({.from = "10.7.0.1", .to = "10.1.0.1", .ttl = 1});
+  EXPECT_THAT(from(kSecond, expiring),
               ElementsAre("core to 100.64.0.21: label 701, icmp 11/0 192.0.2.1 > 10.7.0.1"));
+  config.customer.vpn.import_targets.push_back(config::ExtendedCommunity{raw(kTarget) + 1});
+  edge.configure(config);
+  edge.run_for(1s);
+  EXPECT_THAT(from(kSecond, expiring), IsEmpty());
+  EXPECT_THAT(from(kFirst, expiring), testing::SizeIs(1));
 }
 
 TEST_F(Asbrs, AreToldThePrecedenceButNeverNetworkControl) {

@@ -61,7 +61,7 @@ TEST_F(AsbrPaths, TheBestByAnotherIsTheBackupHoweverManyThereAre) {
   table.withdraw(border, rd_of(2, 1), {&route, 1});
   EXPECT_THAT(hops(), ElementsAre(1, -3));
   EXPECT_THAT(table.lookup_from_backbone(route.address, asbr(1), {&kCrossing, 1}).next_hops,
-              ::testing::SizeIs(2));
+              ::testing::IsEmpty());
 }
 
 TEST_F(AsbrPaths, EqualOnesShareTheRds) {
