@@ -8,6 +8,6 @@ Bug BH2. Fixed. Effect: tests.
 
 **Cause.** `check_health_in_gaps` convicts any 6 s of loss under that verdict. `check_shown` exempts a flooder, and this check does not.
 
-**Fix.** The check leaves out the packets that a customer loses while its own flood is the only fault. An overloaded gate costs other customers packets too, and those still convict.
+**Fix.** The check leaves out the packets that a customer loses while its own flood is the only fault. An overloaded gate still convicts, by the flooder's packets as by the others'.
 
 **Test.** `tests/audit/test_flooders_health.py`.

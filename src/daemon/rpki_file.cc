@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "base/random.h"
 #include "daemon/files.h"
 
 namespace perch::daemon {
@@ -19,6 +20,12 @@ struct Saved {
   std::vector<rpki::Vrp> vrps;
 };
 
+// It covers the times too, or damage could make old data last for years.
+uint64_t digest_of(const rpki::VrpTable& table, WallTime saved_at, WallTime expires_at) {
+  return mix(mix(table.digest() + saved_at.time_since_epoch().count()) +
+             expires_at.time_since_epoch().count());
+}
+
 }  // namespace
 
 void RpkiFile::load(Time now, const std::vector<Endpoint>& caches, rpki::Client& client) {
@@ -31,7 +38,7 @@ void RpkiFile::load(Time now, const std::vector<Endpoint>& caches, rpki::Client&
   rpki::VrpTable::Changes changes;
   for (const rpki::Vrp& vrp : saved->vrps) changes.announce(vrp);
   auto table = rpki::VrpTable().with(std::move(changes));
-  if (!table || table->digest() != saved->digest) return;
+  if (!table || digest_of(*table, saved->saved_at, saved->expires_at) != saved->digest) return;
   spdlog::info("event=rpki_read file={:?} vrps={}", file_.string(), table->size());
   expires_at_ =
       now + (saved->expires_at - std::max(wall, saved->saved_at));  // the clock may have been set back
@@ -42,7 +49,8 @@ void RpkiFile::follow(Time now, const std::vector<Endpoint>& caches, const rpki:
   const auto& vrps = client.snapshot().vrps;
   if (!vrps || std::exchange(expires_at_, client.expires_at()) == client.expires_at()) return;
   const WallTime wall = std::chrono::system_clock::now();
-  const Buffer bytes = save(Saved{wall, wall + (expires_at_ - now), caches, vrps->digest(), vrps->all()});
+  const WallTime until = wall + (expires_at_ - now);
+  const Buffer bytes = save(Saved{wall, until, caches, digest_of(*vrps, wall, until), vrps->all()});
   std::error_code ignored;
   create_directories(file_.parent_path(), ignored);
   const Result<> written = replace_file(file_, text_of(bytes));

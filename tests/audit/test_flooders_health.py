@@ -6,11 +6,11 @@ from .checker import answers
 from .test_excuses import CUSTOMER, FAULT_AT, excuses
 
 
-def convictions(flooding: str) -> list[object]:
+def convictions(flooding: str, what: str = "flood") -> list[object]:
     lost = [SimpleNamespace(at=FAULT_AT + tenth / 10, flow=0) for tenth in range(1, 150)]
     looks = [{"verdict": "healthy", "start": at, "at": at} for at in range(FAULT_AT, FAULT_AT + 20)]
     story = SimpleNamespace(name=CUSTOMER.name, lost=lost, record=SimpleNamespace(diary={"status": looks}))
-    flood = {"what": "flood", "side": [flooding], "flooding": flooding}
+    flood = {"what": what, "side": [flooding], "flooding": flooding}
     return list(answers.check_health_in_gaps(story, excuses(flood)))
 
 
@@ -20,3 +20,7 @@ def test_a_customer_over_its_own_limit_leaves_the_site_healthy() -> None:
 
 def test_control_one_that_suffers_from_anothers_flood_does_not() -> None:
     assert convictions(flooding="another")
+
+
+def test_nor_does_one_whose_gate_is_starved_while_it_floods() -> None:
+    assert convictions(flooding=CUSTOMER.name, what="overload")

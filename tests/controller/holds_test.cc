@@ -176,6 +176,21 @@ TEST_F(Holds, AnExternalVpnThatAPartnerHasLeftGrowsOnlyByThoseThatItHadNamed) {
   accept(apply({of_tenant("service", naming("bank", in_vpn("branch", "1:7")))}));
 }
 
+TEST_F(Holds, ATenantThatStillHasTheTargetGrowsUnderANewNameToo) {
+  const auto naming = [](const char* partner, Json customer) {
+    customer["vpn"]["shared_targets"] = {{{"target", "1:7"}, {"with", {partner}}}};
+    return external(customer);
+  };
+  accept(apply({naming("bank", in_vpn("service", "1:7")), naming("service", in_vpn("bank", "1:7"))}));
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(130s);
+  accept(call("POST", "/v1/tenants/service/rename", {{"to", "hub"}}));
+  accept(apply({of_tenant("hub", naming("bank", in_vpn("branch", "1:7")))}));
+  accept(apply({of_tenant("hub", naming("florist", in_vpn("service", "1:7"))),
+                of_tenant("hub", naming("florist", in_vpn("branch", "1:7")))}));
+  expect_held(apply({naming("hub", in_vpn("florist", "1:7"))}), "1:7 was customer bank's");
+}
+
 TEST_F(Holds, NorIsATargetThatHasPassedToAStrangerShownToOtherPesLater) {
   accept(apply({in_vpn("bank", "1:7")}));
   accept(call("DELETE", "/v1/customers/bank"));

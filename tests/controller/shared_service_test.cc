@@ -101,5 +101,18 @@ TEST_F(SharedService, GoesOnTakingAPartnerThatIsRenamed) {
             "zenith");
 }
 
+TEST_F(SharedService, GoesOnTakingOneThatIsRenamedOutOfAPattern) {
+  const Json partner{{"name", "bank-north"}};
+  ASSERT_EQ(apply({partner, open_to_all(Json::array({of_tenant("bank-*", "10.11.0.0/16")}))}).status, 200);
+  const auto tenants = [&] {
+    return get("/v1/customers/service")["config"]["policies"][0]["terms"][0]["match"]["tenants"];
+  };
+  EXPECT_EQ(call("POST", "/v1/tenants/bank-nobody/rename", {{"to", "zenith"}}).status, 404);
+  ASSERT_EQ(call("POST", "/v1/tenants/bank-north/rename", {{"to", "bank-south"}}).status, 200);
+  EXPECT_EQ(tenants(), Json::array({"bank-*"}));
+  ASSERT_EQ(call("POST", "/v1/tenants/bank-south/rename", {{"to", "zenith"}}).status, 200);
+  EXPECT_EQ(tenants(), Json::array({"bank-*", "zenith"}));
+}
+
 }  // namespace
 }  // namespace perch::controller::test

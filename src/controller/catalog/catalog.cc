@@ -88,6 +88,30 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
   return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
 }
 
+// A tenant that still shows a retired target to other PEs may give it to more of its customers, even if the
+// former user knew it by another name.
+std::optional<TargetConflict> check_retired(const RetiredTargets& retired, std::vector<CustomerEdit> takers,
+                                            const Cell& cell, const config::Site* site) {
+  if (!retired.check(takers, site)) return std::nullopt;
+  std::map<std::string, config::Customer> shown;  // by tenant: a stand-in with all such targets
+  const auto show = [&](const std::string& tenant, const config::Customer& customer) {
+    config::Vpn& vpn = shown[tenant].vpn;
+    vpn.external = true;
+    if (!customer.vpn.external && !shows_all_vpns(cell.site.get())) return;
+    for (const auto& use : config::targets_used_by(customer)) vpn.import_targets.push_back(use.target);
+  };
+  for (const auto& [name, id] : cell.ids) {
+    const config::Customer& customer = cell.customers.at(id).config();
+    show(customer.tenant_or_name(), customer);
+  }
+  for (CustomerEdit& taker : takers) {
+    const std::string& tenant = taker.after->tenant_or_name();
+    if (taker.before != nullptr) show(tenant, *taker.before);  // it may have been renamed
+    if (shown.contains(tenant)) taker.before = &shown.at(tenant);
+  }
+  return retired.check(takers, site);
+}
+
 }  // namespace
 
 Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens,
@@ -476,7 +500,7 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
     }
   }
   if (const auto conflict =
-          returns ? std::nullopt : vacated_.retired_targets().check(takers, plan.site.get()))
+          returns ? std::nullopt : check_retired(vacated_.retired_targets(), takers, cell_, plan.site.get()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {

@@ -15,7 +15,8 @@ SEAT_LINKS = [("gate", "owner"), ("gate", "shadow"), ("owner", "shadow"), ("stan
 
 def is_over_its_own_limit(story, excuses, at):
     faults = excuses.faults_at(at)
-    return bool(faults) and all(fault.get("flooding") == story.name and at < fault["healed"] + 0.2 for fault in faults)
+    return bool(faults) and all(fault.get("what") == "flood" and fault.get("flooding") == story.name and
+                                at < fault["healed"] + 0.2 for fault in faults)
 
 
 def check_health_in_gaps(story, excuses):

@@ -1,0 +1,106 @@
+"""Where an ASBR's labelled frames get, and the answers to them; see scripted_core.py."""
+
+import json
+import struct
+from collections.abc import Iterator
+from contextlib import closing
+
+import pytest
+import speaker as bgp
+from border_network import ASN, vpn
+from scripted_core import Core, arrivals, from_asbr, from_office
+from scripted_switch import ICMP, ip, udp
+from test_asbr_routes import FAR, FIRST, OWN, SECOND, large_communities
+from world import World, eventually
+
+HOST, FAR_HOST = "10.1.0.1", "10.2.0.1"
+
+
+@pytest.fixture(params=["gate", "host"])
+def net(world: World, request: pytest.FixtureRequest) -> Iterator[Core]:
+    with closing(Core(world)) as core:
+        core.site_config["forwarding"] = request.param
+        yield core
+
+
+@pytest.mark.parametrize("has_hosts", [True, False], ids=["hosts", "last_routes"])
+@pytest.mark.parametrize("change", ["removed", "shut_down", "narrowed", "not_external"])
+def test_an_asbr_that_loses_a_customer_neither_sends_to_it_nor_hears_from_it(world: World, change: str,
+                                                                             has_hosts: bool) -> None:
+    with closing(Core(world)) as net:
+        asbr, acme = net.add_asbr(FIRST), net.add("acme", OWN, vpn=vpn(1, external=True))
+        asbr.offer(FAR)
+        net.apply()
+
+        def tunnel(mark: bytes) -> None:
+            asbr.port.send_tunnelled(FIRST, acme.sandbox, udp(FAR_HOST, HOST, 9, 9, mark))
+
+        def passed() -> list[int]:
+            return [len(arrivals(from_asbr(asbr, acme, FAR_HOST, HOST), acme.port)),
+                    len(arrivals(from_office(acme, HOST, FAR_HOST), asbr.port)), len(arrivals(tunnel, acme.port))]
+
+        eventually(lambda: passed() == [3, 3, 0] and net.site.customer("acme")["protected"])
+        if not has_hosts:
+            net.site.kill(*net.site.names("host"))
+            eventually(lambda: not acme.router.established and passed() == [3, 3, 0])
+        if change == "removed":
+            net.borders["ams"]["peers"].clear()
+        asbr.config |= {"shut_down": {"shutdown": True}, "narrowed": {"targets": [f"{ASN}:2"]}}.get(change, {})
+        acme.config["vpn"]["external"] = change != "not_external"
+        net.site.perch("apply --unchecked -f -" + " --wait" * has_hosts, stdin=json.dumps(net.document("ams")))
+        eventually(lambda: passed() == [0, 0, 0], within_s=0 if has_hosts else 10)
+
+
+@pytest.mark.known_bug("ST1", "transit")
+def test_a_site_passes_no_packet_between_an_asbr_and_another_pe(net: Core) -> None:
+    asbr = net.add_asbr(FIRST)
+    acme = net.add("acme", OWN, "0.0.0.0/0", vpn=vpn(1, external=True))
+    private = net.add("private", "10.3.0.0/24", tenant="acme", vpn=vpn(1))
+    asbr.offer(FAR)
+    net.apply()
+    eventually(lambda: bool(arrivals(from_office(acme, HOST, FAR_HOST), asbr.port)))
+    eventually(lambda: bool(arrivals(from_office(acme, HOST, "10.3.0.1"), private.port)))
+    eventually(lambda: bool(arrivals(from_office(private, "10.3.0.1", HOST), acme.port)))
+    eventually(lambda: bool(arrivals(from_asbr(asbr, acme, FAR_HOST, HOST), acme.port)))
+    passed = {"in": arrivals(from_asbr(asbr, acme, FAR_HOST, "10.3.0.1"), private.port),
+              "out": arrivals(from_office(private, "10.3.0.1", FAR_HOST), asbr.port),
+              "back": arrivals(from_asbr(asbr, acme, "10.2.0.2", FAR_HOST), asbr.port),
+              "answer": arrivals(from_asbr(asbr, acme, "10.3.0.1", HOST, ttl=1), private.port)}
+    assert not (ways := [way for way, frames in passed.items() if frames]), f"transit: {ways}"
+
+
+@pytest.mark.known_bug("ST2", "a stranger was answered")
+def test_no_answer_goes_to_a_stranger_behind_another_asbr(net: Core) -> None:
+    north, south = (net.add_asbr(address, targets=[f"{ASN}:{number}"]) for number, address in ((1, FIRST), (2, SECOND)))
+    service = net.add("service", OWN, vpn=vpn(1, 2, external=True))
+    north.offer(FAR, [1])
+    south.offer("10.3.0.0/24", [2])
+    net.apply()
+    eventually(lambda: bool(arrivals(from_office(service, HOST, "10.3.0.1"), south.port)))
+    eventually(lambda: bool(arrivals(from_asbr(north, service, FAR_HOST, HOST, ttl=1), north.port)))
+    assert not arrivals(from_asbr(north, service, FAR_HOST, "10.3.0.1"), south.port)
+
+    def ping(mark: bytes) -> None:
+        north.port.send_labelled(service.sandbox, ip("10.3.0.1", service.ours["ipv4"], ICMP, b"\x08" + bytes(7) + mark))
+
+    answers = arrivals(ping, south.port) + arrivals(from_asbr(north, service, "10.3.0.1", HOST, ttl=1), south.port)
+    assert not answers, "a stranger was answered"
+
+
+@pytest.mark.known_bug("ST3", "passes for a tenant")
+def test_a_router_behind_the_core_cannot_pass_for_a_tenant(world: World) -> None:
+    with closing(Core(world)) as net:
+        asbr = net.add_asbr(FIRST)
+        service = net.add("service", OWN, vpn=vpn(1, external=True, import_policy="whose",
+                                                  shared_targets=[{"target": f"{ASN}:1", "with": ["*"]}]))
+        service.config["policies"].append({"name": "whose", "terms": [
+            {"match": {"tenants": ["north"], "prefixes": [FAR]}},
+            {"match": {"tenants": [""], "prefixes": ["10.3.0.0/24"]}}]})
+        net.apply()
+        # Any router in the VPN is sent this, and PEs pass on the large communities that it adds.
+        heard = large_communities(eventually(lambda: asbr.route(OWN)))
+        sharing = next(each for each in heard if each[1] >> 16 == 0xc052)
+        asbr.offer(FAR, more={bgp.LARGE_COMMUNITIES: struct.pack("!I8sIII", 0, b"\xc0\x51\0north", *sharing)})
+        asbr.offer("10.3.0.0/24")
+        eventually(lambda: "10.3.0.0/24" in service.router.prefixes())
+        assert not arrivals(from_office(service, HOST, FAR_HOST), asbr.port), "it passes for a tenant"
