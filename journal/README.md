@@ -304,8 +304,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](bug-restored-customer-leaves-no-hold.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
-| ST1 | [A site passes packets between an ASBR and customers that are not `external`](bug-site-passes-an-asbrs-packets-on.md) | open |
-| ST2 | [An answer to a forged source reaches a stranger behind another ASBR](bug-answer-goes-by-another-asbr.md) | open |
+| ST1 | [A site passes packets between an ASBR and customers that are not `external`](bug-site-passes-an-asbrs-packets-on.md) | fixed |
+| ST2 | [An answer to a forged source reaches a stranger behind another ASBR](bug-answer-goes-by-another-asbr.md) | fixed |
 | ST3 | [A customer's router behind an MPLS core can pass for any tenant](bug-router-behind-the-core-forges-a-mark.md) | open |
 | SX1, SX10 | [A sale that keeps the customer, or its undoing, leaked routes and packets](bug-sale-leaks-in-place.md) | fixed |
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |

@@ -51,7 +51,6 @@ def test_an_asbr_that_loses_a_customer_neither_sends_to_it_nor_hears_from_it(wor
         eventually(lambda: passed() == [0, 0, 0], within_s=0 if has_hosts else 10)
 
 
-@pytest.mark.known_bug("ST1", "transit")
 def test_a_site_passes_no_packet_between_an_asbr_and_another_pe(net: Core) -> None:
     asbr = net.add_asbr(FIRST)
     acme = net.add("acme", OWN, "0.0.0.0/0", vpn=vpn(1, external=True))
@@ -69,7 +68,6 @@ def test_a_site_passes_no_packet_between_an_asbr_and_another_pe(net: Core) -> No
     assert not (ways := [way for way, frames in passed.items() if frames]), f"transit: {ways}"
 
 
-@pytest.mark.known_bug("ST2", "a stranger was answered")
 def test_no_answer_goes_to_a_stranger_behind_another_asbr(net: Core) -> None:
     north, south = (net.add_asbr(address, targets=[f"{ASN}:{number}"]) for number, address in ((1, FIRST), (2, SECOND)))
     service = net.add("service", OWN, vpn=vpn(1, 2, external=True))
