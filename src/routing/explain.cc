@@ -1,6 +1,7 @@
 // The table keeps verdicts, not their reasons. These are worked out again, by the same policies.
 
 #include "routing/backlog.h"
+#include "routing/claimed_tenant.h"
 #include "routing/stretches.h"
 
 namespace perch::routing {
@@ -15,16 +16,11 @@ std::vector<std::string> names_of(const Policy& policy, const Policy::Terms& mat
   return names;
 }
 
-Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes,
-                    Protocol learned_by, std::optional<config::Validity> validity = {},
-                    std::string_view tenant = {}) {
-  return policy.decide(policy.narrow(prefix.family(), attributes, validity, tenant, learned_by), prefix);
-}
-
 ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protocol learned_by,
                             Attributes attributes) {
   const Policy& policy = view.policy;
-  const Policy::Terms matched = match(policy, prefix, attributes, learned_by);
+  const Policy::Terms matched =
+      policy.decide(policy.narrow(prefix.family(), attributes, {}, {}, learned_by), prefix);
   ExportReport report{.terms = names_of(policy, matched)};
   if (policy.accepts(matched)) {
     report.reason = policy == Policy::accept_all()
@@ -46,8 +42,9 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
   if (!has_peer(path.peer_id)) return {};
   const Policy& policy = state_->peer(path.peer_id).rules->policy;
-  return names_of(policy, match(policy, prefix, path.received, path.protocol, path.validity,
-                                path.via.tenant_mark->tenant));
+  const Policy::Terms narrowed =
+      narrow_import(policy, prefix.family(), path.received, path.validity, path.via, path.protocol);
+  return names_of(policy, policy.decide(narrowed, prefix));
 }
 
 // In the order of Exporter::attributes().

@@ -1,5 +1,6 @@
 #include "routing/importer.h"
 
+#include "routing/claimed_tenant.h"
 #include "routing/state.h"
 
 namespace perch::routing {
@@ -35,8 +36,8 @@ Importer::Importer(TableState& table, const ImportRules& rules, Family family, S
   const NextHop next_hop = paths_[source].via.next_hop;
   if (next_hop.is_internet && is_drained(rules, table.known_pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
-  narrowed_ = rules.policy.narrow(family, attributes, validity, paths_[source].via.tenant_mark->tenant,
-                                  paths_[source].protocol);
+  narrowed_ =
+      narrow_import(rules.policy, family, attributes, validity, paths_[source].via, paths_[source].protocol);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 

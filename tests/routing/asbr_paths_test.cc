@@ -4,6 +4,7 @@
 
 #include "config/asbrs.h"
 #include "fixtures.h"
+#include "routing/claimed_tenant.h"
 
 namespace perch::routing::testing {
 namespace {
@@ -62,6 +63,26 @@ TEST_F(AsbrPaths, TheBestByAnotherIsTheBackupHoweverManyThereAre) {
   EXPECT_THAT(hops(), ElementsAre(1, -3));
   EXPECT_THAT(table.lookup_from_backbone(route.address, asbr(1), {&kCrossing, 1}).next_hops,
               ::testing::IsEmpty());
+}
+
+TEST_F(AsbrPaths, ATenantsNameKeepsThemOutButLetsNoneIn) {
+  const auto is_accepted = [&](std::vector<config::Term> terms, config::RouteDistinguisher rd = rd_of(1, 1)) {
+    const Policy policy(Policy::Definition{.terms = std::move(terms)});
+    const Via via{.rd = rd, .tenant_mark = Shared(TenantMark{"north"})};
+    return policy.accepts(
+        policy.decide(narrow_import(policy, Family::ipv4, {}, {}, via, Protocol::ibgp), route));
+  };
+  const auto term = [](std::vector<std::string> tenants, config::Action action = config::Action::accept) {
+    return config::Term{.match = {.tenants = std::move(tenants)}, .action = action};
+  };
+  EXPECT_TRUE(is_accepted({term({"north"})}, {}));
+  EXPECT_FALSE(is_accepted({term({"north"})}));
+  EXPECT_FALSE(is_accepted({term({""})}));
+  EXPECT_TRUE(is_accepted({term({"north", ""})}));
+  for (const char* name : {"north", ""}) {
+    EXPECT_TRUE(is_accepted({term({name}), term({})}));
+    EXPECT_FALSE(is_accepted({term({name}, config::Action::reject), term({})}));
+  }
 }
 
 TEST_F(AsbrPaths, EqualOnesShareTheRds) {
