@@ -306,7 +306,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | ST1 | [A site passes packets between an ASBR and customers that are not `external`](bug-site-passes-an-asbrs-packets-on.md) | fixed |
 | ST2 | [An answer to a forged source reaches a stranger behind another ASBR](bug-answer-goes-by-another-asbr.md) | fixed |
-| ST3 | [A customer's router behind an MPLS core can pass for any tenant](bug-router-behind-the-core-forges-a-mark.md) | open |
+| ST3 | [A customer's router behind an MPLS core can pass for any tenant](bug-router-behind-the-core-forges-a-mark.md) | fixed |
 | SX1, SX10 | [A sale that keeps the customer, or its undoing, leaked routes and packets](bug-sale-leaks-in-place.md) | fixed |
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
 | SX3 | [A partner that was no longer imported could send for 120 s](bug-removed-partner-still-sends.md) | fixed |

@@ -85,7 +85,6 @@ def test_no_answer_goes_to_a_stranger_behind_another_asbr(net: Core) -> None:
     assert not answers, "a stranger was answered"
 
 
-@pytest.mark.known_bug("ST3", "passes for a tenant")
 def test_a_router_behind_the_core_cannot_pass_for_a_tenant(world: World) -> None:
     with closing(Core(world)) as net:
         asbr = net.add_asbr(FIRST)
