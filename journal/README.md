@@ -59,7 +59,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-limit-for-each-pe](a-limit-for-each-pe.md) | A customer with partners gives each other PE the whole of `limits.routes`, and `limits.memory_mb` bounds their sum. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
-| [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages take a third off a copy in the benchmark, but not in a site. |
+| [an-index-that-gathers](an-index-that-gathers.md) | While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route in the benchmark, and a tenth off the start. Huge pages take a third off a copy in the benchmark, but not in a site. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [chains-and-aggregates](chains-and-aggregates.md) | A chain of policies is written out as one policy before a sandbox sees it. An aggregate remembers one longer route, and does not count them. |

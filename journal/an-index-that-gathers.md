@@ -1,6 +1,6 @@
 # A border's index gathers new prefixes, and a host's heap has huge pages
 
-Topic: routes. While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route. Huge pages take a third off a copy in the benchmark, but not in a site.
+Topic: routes. While a table comes, a Bloom filter says that a prefix is new, and each page is written once for several. That takes a fifth off a route in the benchmark, and a tenth off the start. Huge pages take a third off a copy in the benchmark, but not in a site.
 
 ## The problem
 
@@ -54,6 +54,23 @@ No other function has over 2%. So the site adds no one large cost to the benchma
 **Huge pages did not make fresh pages cheaper there:** they were still 40% of a target's time, at 300 MB/s, which suggests that the hypervisor has to find each page too. Threads that touch them ahead might gain a second on such machines, and were not built.
 
 `site_behind_bird` was run once, on only four cores: 73 s against 14.6, a ratio of 5.0. That cannot be compared with the 3.3 of 32 cores.
+
+## Before and after
+
+`full-site-four-hosts`, cut to 23 s, alternately on one machine of 32 cores, with the fresh seeds 91101 to 91103. The two commits differ by this entry's changes, [VD1's fix](bug-busy-border-gets-no-shadow.md) and the roll call.
+
+| | 92772749 | 89e87c4b |
+| --- | --- | --- |
+| the cores waited for the hypervisor's, s | 93, 1, 29 | 3, 1, 357 |
+| the start, s | 82, 66, 74 | 65, 59, 77 |
+| the drain, s | 6.4, 4.0, 4.8 | 7.0, 4.1, 10.1 |
+| bytes a route, in all hosts | 313, 314, 313 | 343, 339, 334 |
+| verdict | passed all three | the third lost 985,768 packets and reordered 59,428 |
+
+Only the second pair was quiet in both runs. So **the start is about a tenth shorter, and the drain no shorter.** The hosts take 8% more memory, probably by huge pages. No step was measured alone in a site, so whether those earn that is not known.
+`reflector-reboot` was played once there, with seed 91104, and lost packets for 2.2 s from 18 s on. That is the symptom of KN119b.
+
+**Not tried.** Customers leave a border's hosts only in the start's first half minute, during which the border has under a third of its thread. To place none there at first might gain several seconds more.
 
 ## Wrong guesses
 
