@@ -260,6 +260,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
 | A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
 | A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
+| AB1 | [A customer's router behind another vendor's PE can pass for any tenant](bug-router-behind-another-pe-forges-a-mark.md) | open |
 | BD1, DR10 | [The next customer at a deleted customer's address got its Internet packets](bug-heir-gets-the-public-label.md) | fixed |
 | BD2, DR6 | [A public prefix went to another tenant while its last holder still announced it](bug-public-prefix-is-not-held.md) | fixed |
 | BD14 | [An upstream's short prefix took a VPN's packets for private addresses](bug-internet-route-around-private-space.md) | fixed |

@@ -12,6 +12,6 @@ A scripted PE behind a reflector did the same, as a sandbox takes such communiti
 
 **Fix.** A name that came by an ASBR only keeps a route out: a term must take the route with that name and without (`routing/claimed_tenant`).
 
-**What is left.** Behind a reflector, a name is believed. Other vendors' PEs must delete the marks from their customers' routes, as the manual now says.
+**What is left.** Behind a reflector, [a name is believed](bug-router-behind-another-pe-forges-a-mark.md).
 
 **Test.** `test_a_router_behind_the_core_cannot_pass_for_a_tenant` in `tests/interop/test_asbr_isolation.py`.

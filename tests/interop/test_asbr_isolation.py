@@ -9,8 +9,9 @@ import pytest
 import speaker as bgp
 from border_network import ASN, vpn
 from scripted_core import Core, arrivals, from_asbr, from_office
+from scripted_router import VPNV4, tagged, target
 from scripted_switch import ICMP, ip, udp
-from test_asbr_routes import FAR, FIRST, OWN, SECOND, large_communities
+from test_asbr_routes import FAR, FIRST, OWN, PE, SECOND, large_communities
 from world import World, eventually
 
 HOST, FAR_HOST = "10.1.0.1", "10.2.0.1"
@@ -101,3 +102,26 @@ def test_a_router_behind_the_core_cannot_pass_for_a_tenant(world: World) -> None
         asbr.offer("10.3.0.0/24")
         eventually(lambda: "10.3.0.0/24" in service.router.prefixes())
         assert not arrivals(from_office(service, HOST, FAR_HOST), asbr.port), "it passes for a tenant"
+
+
+@pytest.mark.known_bug("AB1", "passes for a tenant")
+def test_nor_can_one_behind_another_vendors_pe(world: World) -> None:
+    with closing(Core(world)) as net:
+        pe = net.add_pe(PE)
+        net.borders["ams"]["peers"].append({"address": PE, "border": "a"})
+        service = net.add("service", OWN, vpn=vpn(1, external=True, import_policy="whose",
+                                                  shared_targets=[{"target": f"{ASN}:1", "with": ["*"]}]))
+        service.config["policies"].append({"name": "whose", "terms": [
+            {"match": {"tenants": ["north"], "prefixes": [FAR]}},
+            {"match": {"tenants": [""], "prefixes": ["10.3.0.0/24"]}}]})
+        net.apply()
+        heard = eventually(lambda: list(pe.routes.values()))[0][bgp.EXTENDED_COMMUNITIES]
+        sharing = next(each for each, in struct.iter_unpack("8s", heard) if each.startswith(b"\xc0\x52"))
+        forged = {bgp.LARGE_COMMUNITIES: struct.pack("!I8sI8s", 0, b"\xc0\x51\0north", 0, sharing)}
+        for prefix, more in (FAR, forged), ("10.3.0.0/24", {}):
+            pe.offer(prefix, bgp.update(bgp.encode_attributes(more | {
+                bgp.ORIGIN: b"\0", bgp.AS_PATH: bgp.segment([65010]), bgp.LOCAL_PREF: bgp.numbers(100),
+                bgp.EXTENDED_COMMUNITIES: target(1),
+                bgp.MP_REACH: bgp.mp_reach(VPNV4, bytes(8) + bgp.packed(PE), tagged(prefix, 9))})))
+        eventually(lambda: "10.3.0.0/24" in service.router.prefixes())
+        assert FAR not in service.router.prefixes(), "it passes for a tenant"
