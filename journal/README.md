@@ -719,6 +719,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LX2 | [A replaced border B sent the reflectors its table a second time, at any rate](bug-renewed-offer-floods-the-reflectors.md) | fixed |
 | LX2b | [If border B is lost again while it renews its offer, the reflectors drop its routes at once](bug-border-lost-while-it-renews.md) | open |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
+| ME3 | [A gate's move reorders or loses packets if the old gate is over a second behind](bug-old-gate-over-a-second-behind.md) | open |
 | MV1 | [A swap with a lagging shadow leaves the customer without a new standby](bug-swap-names-a-lagging-shadow.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |
@@ -938,6 +939,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN26 | [A site was `healthy` while a switch flooded to no I/O node at all](bug-empty-flood-list-is-healthy.md) | fixed |
 | KN31 | [The audit log records a clear as done, though it never happened](bug-audit-log-has-a-clear-that-never-was.md) | fixed |
 | L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
+| ME1, ME1b | [A replaced gate stayed in its term if its owner had ended, and was a standby without a table](bug-replaced-gate-stays-in-its-term.md) | fixed |
 | N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
 | N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
 | N9, Q8 | [A drain took every customer's last standby, and said "safe to switch off"](bug-drain-takes-last-standby.md) | fixed |
@@ -1205,6 +1207,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
 | G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |
 | G503b | [A gate that is too slow for its BGP can still lose its sessions](bug-gate-loses-sessions-despite-back-pressure.md) | fixed |
+| G503c | [A gate that heartbeats and keepalives alone nearly fill loses its sessions under churn](bug-gate-too-slow-for-keepalives.md) | open |
 | G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
@@ -1291,6 +1294,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
 | LX1b | [The lab called a right packet from the backbone misdelivered](bug-lab-convicts-a-packet-from-the-backbone.md) | fixed |
+| ME2 | [The simulator took a true report of flapping for a site that had not recovered](bug-simulator-forgets-that-flaps-are-recalled.md) | fixed |
 | PK1 | [The lab's card gave a busy shard only its equal part of each batch](bug-lab-throttles-a-busy-shard.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

@@ -32,7 +32,7 @@ The simulator showed the rest. Each row adds to the one above, and the third on 
 | each sandbox has its slice in 6 s again, at a phase of its own | 1 of 104 | On cores 10.5 times slower, and not 10, 15 of 32. Hosts send the gate 150 datagrams a second each. |
 | while credit is withheld, segments go with the heartbeats | 0 of 52 | 3 of 32 on those slower cores. |
 
-To keep stale control for 2.25 s and not 0.75 changed nothing. There is still a cliff: on cores 11 times slower, 19 of 20 seeds reset sessions before the last row. Heartbeats and keepalives then fill the gate.
+To keep stale control for 2.25 s and not 0.75 changed nothing. There is still [a cliff, which is open](bug-gate-too-slow-for-keepalives.md): on cores 11 times slower, 19 of 20 seeds reset sessions before the last row. Heartbeats and keepalives then fill the gate.
 At 10.5 times, 4 of the seeds 1 to 32 reset sessions with 3a4c58bd. In the two that were read, the sandboxes' hold timers ran out first, 8 or 9 s into the overload, so it is the peers' segments that do not get through. The gates then have 0.4% of a core.
 
 **Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`; `tests/node/credit_test.cc`; `tests/host/repeat_filter_test.cc`.

@@ -20,6 +20,6 @@ The excess queue is not read until the data queue has been read up to the divers
 
 **Test.** `tests/sim/stalled_move_test.cc`: `KeepsPacketsInOrderThoughTheOldGateIsFarBehindWithItsSocket`.
 
-**Cost.** The wait ends a second after the handover, so a gate that lags by more [still reorders](bug-drain-of-a-gate-overloads-the-others.md). If the old gate dies just after it has handed over, the customer's packets wait 400 ms, and a lost question costs 50 ms. Beyond 32 MB they are dropped.
+**Cost.** The wait ends a second after the handover, so a gate that lags by more [still reorders](bug-old-gate-over-a-second-behind.md). If the old gate dies just after it has handed over, the customer's packets wait 400 ms, and a lost question costs 50 ms. Beyond 32 MB they are dropped.
 A gate of release 0.2.1 answers at once, as before. Packets of two circuits can still pass each other [if the owner is slow](bug-new-gate-teaches-circuits-one-by-one.md), and those of a flow
 if the kernel takes a customer over from an overloaded thread, or an overloaded gate [changes its source port](one-port-in-an-overload.md).

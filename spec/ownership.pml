@@ -476,6 +476,14 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
      }
   :: d_step { self.owed != 0; expire(self.owed); self.owed = 0 }
 
+  /* GateFsm::assign and GateFsm::release. The leader says that a later term has started. */
+  :: d_step {
+       self.running != 0 && term_of(self.running) < seen_started;
+       leave_below(self, seen_started);
+       self.running = 0;
+       self.program = 0
+     }
+
   /* GateFsm::on_leave_ack. A standby that has taken over owes only what the old gate did, once that has left. */
 #define replaced gate[term[self.started - 1].gate_id]
   :: d_step {

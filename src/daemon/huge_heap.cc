@@ -51,12 +51,14 @@ bool give_back(extent_hooks_t* /*hooks*/, void* block, size_t size, size_t offse
 void grow_heap_by_huge_pages() {
   constexpr const char* kHooks = "arena.0.extent_hooks";
   size_t size = sizeof(extent_hooks_t*);
-  if (mallctl == nullptr || usual != nullptr || mallctl(kHooks, &usual, &size, nullptr, 0) != 0) return;
+  if (mallctl == nullptr || usual != nullptr ||
+      mallctl(kHooks, static_cast<void*>(&usual), &size, nullptr, 0) != 0)
+    return;
   ours = *usual;
   ours.alloc = map;
   ours.purge_forced = give_back;
   extent_hooks_t* hooks = &ours;
-  mallctl(kHooks, nullptr, nullptr, &hooks, size);
+  mallctl(kHooks, nullptr, nullptr, static_cast<void*>(&hooks), size);
 }
 
 }  // namespace perch::daemon

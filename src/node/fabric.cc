@@ -100,7 +100,11 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   const auto role = seals_ ? authenticate(now, datagram, *header) : security::NodeRole::io;
   if (!role) return std::nullopt;
   if (!header->needs_link()) {
-    if (header->kind == wire::BundleKind::gone && header->to == self_) on_gone(datagram.peer.address, in);
+    if (header->kind != wire::BundleKind::gone || header->to != self_) return std::nullopt;
+    on_gone(datagram.peer.address, in);
+    if (const auto from = links_.find(header->from);
+        from != links_.end() && from->second->peer_.endpoint == datagram.peer)
+      count_arrival(now, *from->second, *header);
     return std::nullopt;
   }
   if (header->to != self_) {

@@ -17,9 +17,15 @@ constexpr Duration kSampleInterval = 50ms;
 }  // namespace
 
 void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& header) {
-  if (!wire::counts_for_loss(header.sequence)) return;
   PathLoss& loss = link.loss_;
   const uint64_t number = header.sequence / 2;
+  if (!wire::counts_for_loss(header.sequence)) {
+    // Between two "gones" in a row lies an even number that was never sent.
+    if (header.kind != wire::BundleKind::gone || header.sequence == 0) return;
+    if (number < loss.highest) --loss.missing;
+    loss.highest = std::max(loss.highest, number);
+    return;
+  }
   if (number > loss.highest) {
     const uint64_t skipped = loss.highest == 0 ? 0 : number - loss.highest - 1;
     loss.had_outage |= skipped > 1 && now - loss.arrived_at >= doubt_after();

@@ -36,6 +36,10 @@ void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage,
   latest_ = term;
   // The leader forgets a term only when a later one has started.
   note_successor(term.oldest().epoch);
+  if (active_ && active_->members().epoch < term.oldest().epoch) {
+    leave(now, term.oldest().epoch);
+    left_.leave_below(term.oldest().epoch);
+  }
   earlier_leases_.own_grants.forget_below(term.oldest().epoch);
   held_grants_.on_assign(term, active_ ? &active_->members() : nullptr, leases.own);
   update_lease();

@@ -147,7 +147,7 @@ TEST_F(ManyGates, ABordersGateIsLeftToItAlsoAfterAMove) {
 
   const Json settled = site.customers();
   site.run_for(60s);
-  for (const Json& each : settled) EXPECT_EQ(host_of(each["name"], "gate"), each["gate"]);
+  for (const Json& each : settled) EXPECT_EQ(each["gate"], host_of(each["name"], "gate"));
 }
 
 class FewBorderHosts : public BorderHostsTest {

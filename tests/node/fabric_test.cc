@@ -53,6 +53,19 @@ TEST_F(FabricTest, ASuccessorAtTheSameAddressProvesAProcessGone) {
   EXPECT_EQ(host_liveness(), Liveness::gone);
 }
 
+TEST_F(FabricTest, AnswersForAPredecessorMakeNoLinkLossy) {
+  const ownership::Process predecessor{"node", Incarnation{7}, host.self.endpoint};
+  for (int burst = 0; burst < 20; ++burst) {
+    for (int question = 0; question < 3; ++question) {
+      gate.fabric.add(*gate.fabric.watch(predecessor), {wire::RecordKind::table, CustomerId{1}}, 0);
+      gate.fabric.flush();
+    }
+    run_for(500ms);
+    ASSERT_EQ(gate.fabric.liveness(predecessor.incarnation), Liveness::gone);
+    ASSERT_EQ(gate.fabric.verdict(host.self.incarnation), LinkVerdict::up) << burst;
+  }
+}
+
 TEST_F(FabricTest, OnlyARefusedProbeSuggestsThatAProcessHasEnded) {
   run_for(50ms, true, false);
   gate.fabric.on_closed(runtime::StreamId{gate.network.streams}, runtime::CloseReason::lost);

@@ -102,11 +102,23 @@ void Operator::undrain_all() {
   });
 }
 
+bool Operator::has_nothing_under_way() const {
+  return insisting_ == 0 && wrongly_accepted_.empty() && status_.contains("moving") &&
+         status_.at("moving") == 0 && status_.at("customers").at("protected") == configs_.size() &&
+         status_.at("customers").at("in_effect") == configs_.size();
+}
+
+bool Operator::is_content_but_for_flapping() const {
+  const auto is_flapping = [](const nlohmann::json& problem) {
+    return problem.at("kind") == "backbone_flapping" || problem.at("kind") == "router_flapping";
+  };
+  return has_nothing_under_way() && status_.at("verdict") == "degraded" &&
+         std::ranges::all_of(status_.at("problems"), is_flapping);
+}
+
 bool Operator::is_content() {
   if (insisting_ > 0 || !wrongly_accepted_.empty()) return false;
-  const bool content = status_.is_object() && status_.value("verdict", "") == "healthy" &&
-                       status_["moving"] == 0 && status_["customers"]["protected"] == configs_.size() &&
-                       status_["customers"]["in_effect"] == configs_.size();
+  const bool content = has_nothing_under_way() && status_.at("verdict") == "healthy";
   if (!std::exchange(asking_, true)) {
     site_.call("GET", "/v1/status", {}, [this](int /*status*/, const nlohmann::json& answer) {
       status_ = answer;

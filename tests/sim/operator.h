@@ -34,6 +34,8 @@ class Operator {
 
   // Nothing is under way, and the controllers say that all is well. Asks them again with each call.
   bool is_content();
+  // By their last answer the same, but for sessions that they still call flapping.
+  [[nodiscard]] bool is_content_but_for_flapping() const;
   [[nodiscard]] std::string complaint() const { return wrongly_accepted_ + status_.dump(); }
 
  private:
@@ -42,6 +44,7 @@ class Operator {
     bool in_flight = false;
   };
 
+  [[nodiscard]] bool has_nothing_under_way() const;
   void make_next_change();
   Machine& any_node();
   void move();

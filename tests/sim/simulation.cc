@@ -83,12 +83,14 @@ class Simulation {
     // A site with no customers costs little to simulate.
     if (random_.chance(ordeal_.old_leader)) timeline_.run_for(from_seconds(95 + 30 * random_.unit()));
     operator_.apply_all();
-    if (!settle(kStartLimit, "start")) return outcome_;
+    if (!settles_within(kStartLimit)) {
+      complain("start");
+      return outcome_;
+    }
 
     outside_.shard().start_load(zero_ = timeline_.now());
     work_under_faults();
-    if (settle(kRecoveryLimit, "recover")) {
-      harm_.recovered = timeline_.now() - zero_;
+    if (recover()) {
       check_that_no_copy_diverged();
       timeline_.run_for(700ms);
     }
@@ -124,9 +126,23 @@ class Simulation {
     if (outcome_.violations.size() < kMaxViolations) outcome_.violations.push_back(std::move(what));
   }
 
-  bool settle(Duration limit, std::string_view aim) {
+  // The status calls a session flapping for as long again as its last three resets took, which may be longer
+  // than the limit. All else is due by then, and no later reset or loss is excused.
+  bool recover() {
+    const Duration faults_took = timeline_.now() - zero_;
+    const bool has_settled = settles_within(kRecoveryLimit);
+    if (!has_settled && !(operator_.is_content_but_for_flapping() && outside_.has_recovered()))
+      return complain("recover");
+    harm_.recovered = timeline_.now() - zero_;
+    return has_settled || settles_within(faults_took - kRecoveryLimit) || complain("stop reporting flaps");
+  }
+
+  bool settles_within(Duration limit) {
     const auto settled = [this] { return operator_.is_content() && outside_.has_recovered(); };
-    if (timeline_.run_until(limit, settled, 100ms)) return true;
+    return timeline_.run_until(limit, settled, 100ms);
+  }
+
+  bool complain(std::string_view aim) {
     violate(fmt::format("the site did not {}: {} {}", aim, outside_.shard().progress().example,
                         operator_.complaint()));
     return false;

@@ -1,5 +1,6 @@
 // A gate's move while one of its parties stalls, behind switches that learn and behind switches that flood.
 
+#include "../known_bug.h"
 #include "base/archive.h"
 #include "bundles.h"
 #include "ownership/signals.h"
@@ -214,6 +215,20 @@ TEST_F(StalledMove, KeepsPacketsInOrderThoughTheOldGateIsFarBehindWithItsSocket)
   timeline.run_for(1s);
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
+
+class OldGateOverASecondBehind : public StalledMove, public testing::WithParamInterface<int> {};
+
+TEST_P(OldGateOverASecondBehind, RelaysAllInOrder) {
+  const KnownBug bug("ME3", "packets were reordered|lost, 0 duplicated");
+  start_customers();
+  Machine& old_gate = holder_of("gate");
+  at_next(Ready{}, [&] { old_gate.leave_outside_unread_for(GetParam() * 1ms); });
+  move_gate_to(holder_of("standby"));
+  timeline.run_for(2s);
+  EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u) << "packets were reordered";
+}
+
+INSTANTIATE_TEST_SUITE_P(ByMilliseconds, OldGateOverASecondBehind, testing::Values(1005, 1200));
 
 class FloodedMove : public StalledMove {
  protected:

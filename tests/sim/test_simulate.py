@@ -86,3 +86,8 @@ def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
 def test_a_stalled_owner_loses_no_packet_where_hosts_forward():
     done = simulate("--ordeal", "long_stall", "--forwarding", "host", "--first", "1", "--seeds", "12")
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_sessions_that_were_reset_for_minutes_are_not_called_flapping_for_longer_than_that():
+    done = simulate("--backbone", "borders", "--ordeal", "chaos", "--first", "1144", "--seeds", "1")
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -128,6 +128,18 @@ TEST_F(Twin, GatesThatAreTooSlowForTheChurnKeepTheirSessions) {
   }
 }
 
+TEST_F(Twin, GatesThatAreTooSlowForHeartbeatsAndKeepalivesTogetherKeepTheirSessions) {
+  const KnownBug bug("G503c", "sessions were reset");
+  Result<lab::Scenario> scenario = lab::load_scenario("tests/scenarios/files/gates-too-slow-for-bgp.yaml");
+  ASSERT_TRUE(scenario);
+  for (; scenario->seed <= 20; ++scenario->seed) {
+    const Result<lab::Report> report = play(*scenario, {.slowdown = 11}, /*interrupt_after=*/90s);
+    ASSERT_TRUE(report);
+    EXPECT_EQ(report->at("packets_misdelivered"), 0);
+    ASSERT_EQ(report->at("session_resets"), 0) << "sessions were reset with seed " << scenario->seed;
+  }
+}
+
 // On so slow a core, nodes wait for longer than their peers would without busy notices.
 TEST_F(Twin, ASiteThatIsVeryShortOfCpuFailsNothingOver) {
   play_and_judge("tests/scenarios/files/slow-site.yaml", {.one_core = true, .slowdown = 3});
