@@ -121,4 +121,4 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN82 | A faltering switch moves gates | [L14](bug-faltering-switch-moves-busy-gates.md) |
 | KN83 | Waiting packets are lost | [G301](bug-new-gate-lacks-waiting-packets.md) |
 
-`Etcd.APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver` failed once under the sanitizers, on a busy machine, with one beat in its second where it wants two. A beat waits up to 500 ms for etcd, so one slow commit may explain it. That was not confirmed, and the test is unchanged.
+`Etcd.APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver` failed once under the sanitizers, on a busy machine, with one beat in its second where it wants two. A beat waits up to 500 ms for etcd, so one slow commit may explain it. That was not confirmed. The test also spent part of that second on a TLS handshake, which a controller's pulse never does, so it now connects first. Its limits are unchanged.

@@ -8,6 +8,7 @@ Bug KN130, KN117, KN118, KN58. Open. Effect: overload.
 
 - `fleet-small-machines` lost 0.077% of its packets, and for 3.1 s around a move, against 50 ms. It reset 4 sessions, and sent 1,128 unexplained updates.
 - `site-small-machines` lost [0.0005 to 0.86%](small-machines-with-tables-at-the-gate.md) in all its runs, and for up to 5.9 s around a move. `two-half-sites-small-machines` lost packets for 87 ms.
+- With [ticks and borders](small-machines-with-ticks.md) it reset nothing, but lost 0.32%, and for 8.7 s around a move.
 
 The stand-in's symptom is its own, so no test shows theirs.
 
