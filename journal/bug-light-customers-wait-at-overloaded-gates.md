@@ -20,6 +20,6 @@ With seeds 7 and 8 the light customers waited 106 and 147 ms at the 99th percent
 
 Unchanged, on 32 cores with seed 91004, it passed once: they lost nothing and waited 37 ms, and the patch took 14 s.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine. The case with direct peering has not been played.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine. The case with direct peering has not been played. Do the test's own two seeds pass on a whole machine?
 
 **Cost.** Drains take longer while packets wait.

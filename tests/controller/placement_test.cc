@@ -122,6 +122,20 @@ TEST(Placement, MovesNobodyForABurstOrForALoadThatAnyMachineCarries) {
   EXPECT_EQ(site.get("/v1/moves")["moves"], 0);
 }
 
+TEST(Placement, DoesNotHurryCustomersOffAGateThatOnlyLooksTheBusiest) {
+  TestSite site({.io_nodes = 4, .hosts = 6});
+  site.provision("branch", 60);
+  const Names pair = sharing(site.customers(), "gate");
+  const std::string gate = site.customer(pair[0])["gate"];
+  site.stage.measured_capacity_pps[gate] = 400'000;
+  site.stage.measured_under_load.insert(gate);
+  site.run_for(5s);
+  site.stage.packets_per_s = {{pair[0], 200'000}, {pair[1], 150'000}};
+  const auto has_moved = [&] { return site.customer(pair[1])["gate"] != gate; };
+  EXPECT_FALSE(site.within(1500ms, has_moved));
+  EXPECT_TRUE(site.within(1min, has_moved)) << "a load that lasts is balanced all the same";
+}
+
 TEST(Placement, RelievesAGateAsSoonAsItSaysThatItIsBehind) {
   TestSite site({.io_nodes = 4, .hosts = 6});
   site.provision("branch", 60);
