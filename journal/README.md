@@ -1229,7 +1229,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
 | KN121, KN59 | [A plain drain of a full site can stall, lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
 | KN124 | [A patch overloads the gates that remain, and light customers lose packets too](bug-patch-overloads-the-other-gates.md) | open |
-| KN125 | [At an overloaded gate, light customers lose packets and wait 0.75 s](bug-light-customers-wait-at-overloaded-gates.md) | fixed |
+| KN125 | [At an overloaded gate, light customers lose packets and wait 0.75 s](bug-light-customers-wait-at-overloaded-gates.md) | open |
 | KN126 | [A gate that falls silent can cost its customers over 100 ms of packets](bug-silent-gate-costs-over-100-ms.md) | open |
 | KN127 | [With borders and a slow leader, a patch takes over twice as long, and loses packets](bug-slow-leader-prolongs-a-patch.md) | open |
 | KN128 | [A site of 40,000 sessions with BFD has not been patched whole on 32 cores](bug-large-site-does-not-start.md) | open |

@@ -1,6 +1,6 @@
 # At an overloaded gate, light customers lose packets and wait 0.75 s
 
-Bug KN125. Fixed. Effect: overload.
+Bug KN125. Open. Effect: overload.
 
 **Found by** a reading of the project's own records, KN125.
 
@@ -15,11 +15,17 @@ One run each cannot tell whether that is a regression. The light customers' loss
 
 With 4061b469, whose gates apply one chunk of a table in a round while packets wait, seed 66103 had 172 ms, and no loss. So that did not help, and no other build was played on that machine.
 
-**Fix.** Now [a gate whose packets wait is given one planned term at a time](bug-drain-of-a-gate-overloads-the-others.md). The scenario was played on four cores, with one controller, half the heavy tables, and 40 s.
+**Since then** [a gate whose packets wait is given one planned term at a time](bug-drain-of-a-gate-overloads-the-others.md). The scenario was played on four cores, with one controller, half the heavy tables, and 40 s.
 With seeds 7 and 8 the light customers waited 106 and 147 ms at the 99th percentile before, and 31 and 29 ms after. The patch took 17 and 11 s before, and 12 and 17 s after.
 
 Unchanged, on 32 cores with seed 91004, it passed once: they lost nothing and waited 37 ms, and the patch took 14 s.
+It was closed on that run, and opened again once the test's own two cases had been played, once each, with 72fdc457 and 4% of the time stolen:
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine. The case with direct peering has not been played. Do the test's own two seeds pass on a whole machine?
+| | the light customers' delay at the 99th percentile | their loss | the patch took |
+| --- | --- | --- | --- |
+| borders, seed 98211 | 721 ms | 0.35% | 40 s |
+| direct, seed 99318 | 238 ms | none | 29 s |
 
-**Cost.** Drains take longer while packets wait.
+**Until it is fixed.** Give I/O nodes cores of their own, and limit heavy customers' rates.
+
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine.

@@ -27,6 +27,10 @@ def answers_from_the_bank(world, services_prefix):
         bank, office = net.add("ams", "bank", "10.101.0.0/16")
         florist, shop = net.add("fra", "florist", "10.102.0.0/16")
         share(service, "bank", "florist")
+        terms = [{"match": {"tenants": [tenant], "prefixes": [prefix]}}
+                 for tenant, prefix in (("bank", "10.101.0.0/16"), ("florist", "10.102.0.0/16"))]
+        service["policies"].append({"name": "partners", "terms": terms})
+        service["vpn"]["import_policy"] = "partners"
         share(bank, "service")
         share(florist, "service")
         for router, address in ((server, SERVER), (office, BANK), (shop, FLORIST)):

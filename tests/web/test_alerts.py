@@ -91,6 +91,7 @@ FAULTS = [
     ("PerchRouterSessionsFlapping", 'perch_sandboxes_flapping{problem="router_flapping"}', "1x20"),
     ("PerchGatewayFailing", "perch_sandboxes_avoiding_a_gateway{}", "1x20"),
     ("PerchTunnelsRefused", "perch_customers_with_refused_tunnels{}", "1x20"),
+    ("PerchAsbrUnfit", "perch_asbr_faults{}", "1x20"),
     ("PerchLeftDrained", "perch_nodes_left_drained{}", "2x20"),
     ("PerchFastPathLost", "perch_nodes_without_fast_path{}", "1x20"),
     ("PerchRoutesDropped", "perch_customers_refusing_routes{}", "1x20"),
