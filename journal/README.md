@@ -305,9 +305,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](bug-restored-customer-leaves-no-hold.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
-| ST1 | [A site passes packets between an ASBR and customers that are not `external`](bug-site-passes-an-asbrs-packets-on.md) | fixed |
-| ST2 | [An answer to a forged source reaches a stranger behind another ASBR](bug-answer-goes-by-another-asbr.md) | fixed |
-| ST3 | [A customer's router behind an MPLS core can pass for any tenant](bug-router-behind-the-core-forges-a-mark.md) | fixed |
+| SG1 | [A site passes packets between an ASBR and customers that are not `external`](bug-site-passes-an-asbrs-packets-on.md) | fixed |
+| SG2 | [An answer to a forged source reaches a stranger behind another ASBR](bug-answer-goes-by-another-asbr.md) | fixed |
+| SG3 | [A customer's router behind an MPLS core can pass for any tenant](bug-router-behind-the-core-forges-a-mark.md) | fixed |
 | SX1, SX10 | [A sale that keeps the customer, or its undoing, leaked routes and packets](bug-sale-leaks-in-place.md) | fixed |
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
 | SX3 | [A partner that was no longer imported could send for 120 s](bug-removed-partner-still-sends.md) | fixed |
@@ -811,8 +811,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RW1 | [A dead route can outlast 120 s, if its sender is lost while it tells a peer that was cut off or is slow](bug-sender-lost-while-it-tells-a-peer.md) | open |
 | RW2 | [A border that was replaced twice withdrew live routes, though every peer had had End-of-RIB in between](bug-told-border-is-dated-by-its-first-fault.md) | fixed |
 | RW3 | [A sandbox that returned from a cut dropped live routes, if it was back first with a border that had lost their site](bug-sandbox-back-with-one-border-drops-the-others-routes.md) | fixed |
-| ST4 | [A renamed tenant drops out of the terms that matched it by a pattern](bug-renamed-tenant-leaves-a-pattern.md) | fixed |
-| ST5 | [Damage to a host's RPKI file can put off its expiry](bug-damaged-rpki-file-never-expires.md) | fixed |
+| SG4 | [A renamed tenant drops out of the terms that matched it by a pattern](bug-renamed-tenant-leaves-a-pattern.md) | fixed |
+| SG5 | [Damage to a host's RPKI file can put off its expiry](bug-damaged-rpki-file-never-expires.md) | fixed |
+| SG7 | [A tenant's name that came by an ASBR escapes what a policy sets on unnamed routes](bug-forged-name-gains-a-preference.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | SX5, SX6 | [A first table, or a refresh, could have another revision's tags](bug-first-table-has-old-tags.md) | fixed |
 | SX7 | [A reflector that was drained by any preference but 0 sent packets to the standby site](bug-one-reflectors-change-hides-the-other.md) | fixed |
@@ -984,9 +985,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](bug-cause-of-a-failover.md) | fixed |
 | RC10 | [A cut-off leader told of revisions and repairs that were never stored](bug-uncommitted-events.md) | fixed |
 | RF4 | [Upgrading the controller shrank the outage of a customer that had lost both hosts](bug-upgrade-shrinks-an-outage.md) | fixed |
+| SG6 | [A renamed tenant is refused its own target, once a partner has left it](bug-renamed-tenant-cannot-grow.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](bug-diff-of-bfd-false.md) | fixed |
 | ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](bug-provisioner-reads-old-reports.md) | fixed |
-| ST6 | [A renamed tenant is refused its own target, once a partner has left it](bug-renamed-tenant-cannot-grow.md) | fixed |
 | ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
 | ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
 | ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | fixed |

@@ -1,8 +1,8 @@
 # An answer to a forged source reaches a stranger behind another ASBR
 
-Bug ST2. Fixed. Effect: isolation.
+Bug SG2. Fixed. Effect: isolation.
 
-**Found by** the same test as [ST1](bug-site-passes-an-asbrs-packets-on.md).
+**Found by** the same test as [SG1](bug-site-passes-an-asbrs-packets-on.md).
 
 **How it showed.** A service is in two VPNs, each behind an ASBR that has only that VPN's target. One VPN pings the sandbox, or lets a packet expire, from an address of the other. The answer carries its payload into the other VPN.
 

@@ -1,6 +1,6 @@
 # Damage to a host's RPKI file can put off its expiry
 
-Bug ST5. Fixed. Effect: routing.
+Bug SG5. Fixed. Effect: routing.
 
 **Found by** an independent test of the fix of KN40b, which changed each byte of the file in turn and restarted the host.
 

@@ -1,6 +1,6 @@
 # A renamed tenant is refused its own target, once a partner has left it
 
-Bug ST6. Fixed. Effect: status.
+Bug SG6. Fixed. Effect: status.
 
 **Found by** an independent test of the fix of KN111b.
 

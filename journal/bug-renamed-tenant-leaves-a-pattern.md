@@ -1,6 +1,6 @@
 # A renamed tenant drops out of the terms that matched it by a pattern
 
-Bug ST4. Fixed. Effect: routing.
+Bug SG4. Fixed. Effect: routing.
 
 **Found by** an independent test of the fix of KN43b.
 

@@ -1,6 +1,6 @@
 # A customer's router behind an MPLS core can pass for any tenant
 
-Bug ST3. Fixed. Effect: isolation.
+Bug SG3. Fixed. Effect: isolation.
 
 **Found by** an independent test of option B, with BIRD as the office and FRR as its PE and the ASBR, in the config that `perch` prints.
 

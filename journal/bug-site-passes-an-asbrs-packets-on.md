@@ -1,6 +1,6 @@
 # A site passes packets between an ASBR and customers that are not `external`
 
-Bug ST1. Fixed. Effect: isolation.
+Bug SG1. Fixed. Effect: isolation.
 
 **Found by** an independent test of option B, with scripted ASBRs and frames made by hand. XDP, tc, user space and `forwarding: host` agreed.
 

@@ -125,3 +125,18 @@ def test_nor_can_one_behind_another_vendors_pe(world: World) -> None:
                 bgp.MP_REACH: bgp.mp_reach(VPNV4, bytes(8) + bgp.packed(PE), tagged(prefix, 9))})))
         eventually(lambda: "10.3.0.0/24" in service.router.prefixes())
         assert FAR not in service.router.prefixes(), "it passes for a tenant"
+
+
+@pytest.mark.known_bug("SG7", "the name gained")
+def test_nor_does_a_name_gain_it_a_preference(world: World) -> None:
+    with closing(Core(world)) as net:
+        asbr = net.add_asbr(FIRST)
+        service = net.add("service", OWN, vpn=vpn(1, external=True, import_policy="ours-first"))
+        service.config["policies"].append({"name": "ours-first", "terms": [
+            {"match": {"tenants": [""]}, "set": {"local_pref": 50}}, {"action": "accept"}]})
+        net.apply()
+        name = [each for each in large_communities(eventually(lambda: asbr.route(OWN))) if each[0] == 0]
+        asbr.offer(FAR, more={bgp.LARGE_COMMUNITIES: b"".join(bgp.numbers(*each) for each in name)})
+        eventually(lambda: FAR in service.router.prefixes())
+        paths = net.site.json(f"show routes service {FAR}")["routes"][0]["paths"]
+        assert {path["local_pref"] for path in paths} == {50}, "the name gained a preference"
