@@ -87,6 +87,20 @@ So **three quarters busy did not mean a quarter of slack,** and only waiting sav
 The goal, 0.6 of 0.2.1's CPU time, would take about 2,000, and three times the delay. That frees no capacity, as a gate that is behind has long rounds anyway. So the default stays, and **the goal is missed.**
 Nor did we give the I/O node a second thread: the scenarios give it one core.
 
+## Beyond its capacity a gate loses too much
+
+Two of the first three full-size runs lost packets at a gate that had no stall, fell behind for 80 ms, and then stayed overloaded for 1.6 s. Its heaviest customers got nothing through, as queueing their frames took all its time.
+A gate [now catches up in order first](bug-drain-of-a-gate-overloads-the-others.md). With one gate's share, stopped for 60% of the time during 1.6 s, in which it is offered 533,000 packets:
+
+| lost, with two seeds, on a machine with a load of up to 96 | |
+| --- | --- |
+| 3a4c58bd | 513,000; 376,000 |
+| deacd42c, with cheaper packets | 668,000; 609,000 |
+| 88bf8d86, which catches up in order for 100 ms | 15,000; 387,000 |
+
+So cheaper packets alone made this no better, and perhaps worse. Once it queues, a third of the gate's time goes to queueing frames and taking them out, and most of them have then waited too long.
+**Untried:** queue nothing that goes by its table, and drop what is over a fair rate as it is read, as the kernel does. That should cost little, but absorbs no burst beyond what the socket holds.
+
 ## Standard VXLAN
 
 One run each with these changes, and 7 to 8% of the CPU time stolen. `full-site-plain` lost 30% (seed 87003), and `ten-million` 29% (seed 87004). No I/O node had time to spare. In the first, of an I/O node's core:
