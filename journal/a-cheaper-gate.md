@@ -116,4 +116,6 @@ One run each with these changes, and 7 to 8% of the CPU time stolen. `full-site-
 One route change is up to 28 segments and as many ACKs, so a gate has about 45,000 a second each way. Perch's own code has under a tenth of the core for them, so the kernel's socket is what must go: AF_XDP is untried for segments alone.
 Moving their delivery to the lab's cores (RPS) **lost**: with one gate's share the thread took 0.43, 0.38, 0.38 and 0.36 of a core without, and 0.43, 0.50, 0.45 and 0.40 with it, in turns.
 
+At 509772a8, with seed 88105 and 5% stolen, `full-site-plain` lost 27% and reset no session. **But its drain took 84 s, for 11, and a route 103 s.** That was not traced. Terms had come to be paced by the gates in between.
+
 The thread that watches the queues took 4.9 and 4.3% of that core, for three files of /proc a hundred times a second. It now keeps them open and parses them without streams, and takes 2.2 and 2.7%.

@@ -7,7 +7,7 @@ Bug KN121, KN59. Open. Effect: overload.
 **How it showed.** At 9a66ff08, `full-site` with direct peering lost 2.9% of its packets with seed 32007. Of three later runs two passed, and one lost 0.4% while CPU time was stolen from its machine.
 With borders and seed 614202 it lost none, but a route took 1.26 s, against 1, and the drain 14.8 s in place of 1.5.
 
-**Cause.** Not traced.
+**Cause.** A gate that loses part of its core falls behind, and [then loses far more than its excess](a-cheaper-gate.md#beyond-its-capacity-a-gate-loses-too-much). The routes' delay is not traced.
 
 **Until it is fixed.** Drain outside the peak, and give I/O nodes cores of their own.
 
@@ -56,3 +56,5 @@ Seed 82001 at ee1b0841 lost 651,900 packets, all of the heaviest customer, and m
 It was 69% busy on average, yet dropped every packet of that customer for up to 394 ms at a time. [The table of that run](where-the-time-goes.md) has the rest.
 
 At 357559a4 [three fresh seeds passed](where-the-time-goes.md#after-ticks-a-cheaper-border-and-placement-by-cpu) with borders, and three with direct peering, on a quiet machine. It stays open. Those drains moved only a border, both runs that drained customers too lost packets, and so do runs on machines with stolen CPU time.
+
+That second drain is now `full-site-four-hosts`. With cheaper packets it [passed once, with 7% of the CPU time stolen](where-the-time-goes.md#with-customers-drained-too-and-cheaper-packets). It failed six times since, with 3 to 22% stolen, five of them by losing packets at gates that had fallen behind.

@@ -88,3 +88,40 @@ A second, at daefe813 with seed 86001 and 4% of the CPU time stolen, moved 367 i
 - **The drain** is seven times its limit, and is all the border's two copies. Fresh pages take 39% of the target's time, and replay still costs 82 to 91% of the owner's work.
 - **The gates have no slack.** One thread forwards in user space here, and all six are three quarters busy. On a machine of which a fifth was stolen, `full-site` lost 1.4 million packets at 2cf28521, most before the gates were balanced, and stalled a customer for 0.9 s.
   With direct peering it lost 0.65 million there, and 0.2.1 5.5 million. `full-site-plain` lost half on such a machine. So a gate needs more threads or cheaper packets next, and [a better way through an overload](bug-drain-of-a-gate-overloads-the-others.md).
+
+## With customers drained too, and cheaper packets
+
+`full-site-four-hosts` is that second drain, and allows no loss. Each row is one run, on machines that differed. Packets are [cheaper](a-cheaper-gate.md) from the second row on, and from the fifth a gate that is behind catches up in order first.
+
+| build | seed | stolen, % | verdict | packets lost; reordered | worst route, ms | the drain, s | I/O nodes' CPU, s | hosts' |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3a4c58bd, under a profiler | 87001 | 10 | failed | 4,303,042; 17,370 | 5,664 | 8.2 | 216 | 431 |
+| the pipeline, likewise | 87001 | 3 | failed | 183,692; 0 | 353 | 6.0 | 196 | 420 |
+| as in 92772749 | 87002 | 7 | **passed** | 0; 0 | 445 | 10.7 | 211 | 438 |
+| that, lingering 1 ms | 87002 | 4 | failed | 250,823; 0 | 1,143 | 8.9 | 184 | 454 |
+| 88bf8d86 | 88101 | 20 | failed, by that route alone | 0; 71 | 1,016 | 10.3 | 199 | 336 |
+| 88bf8d86 | 88102 | 22 | failed | 246,272; 21,689 | 2,824 | 10.0 | 195 | 359 |
+| 509772a8 | 88103 | 19 | failed | 29,728; 0 | 694 | 4.9 | 175 | 294 |
+| 509772a8 | 88104 | 14, and 2 more by a thread on each core | failed | 994,470; 34 | 1,608 | 10.8 | 172 | 314 |
+
+**It has passed once, and the last builds have not been played on a quiet machine.** The stolen share is of the whole run and all cores, so a gate loses much more in some seconds: with seed 88103 five of the six were overloaded at once, 15 s after the drain.
+The 71 reordered packets were outside the drain and any overload, and were not traced.
+
+| `full-site-four-hosts` | limit | 509772a8, seed 88103 |
+| --- | --- | --- |
+| **the start**, s | 10 | 68 |
+| half of the hosts; 90%; the last, s | | 65; 66; 66 |
+| borders' hosts up to the 90%: computing; kernel; disk; waiting for a core; asleep, % | | 62; 11; 0; 17; 10 |
+| other hosts | | 27; 8; 0; 26; 39 |
+| I/O nodes | | 24; 27; 0; 1; 48 |
+| **the drain**, s | 0.5 | 4.9 |
+| half of the 29 targets; 90%; the last, s | | 0.69; 1.35; 4.7 |
+| half of the 336 seats; 99%; the last, s | | 0.60; 1.3; 4.7 |
+| borders' hosts up to the 90%, as above | | 30; 15; 1; 39; 14 |
+| other hosts | | 21; 8; 0; 24; 47 |
+| I/O nodes | | 35; 29; 0; 1; 35 |
+| a packet's delay, typical; at 99%, ms | | 0.58; 17 |
+| a route's delay at 99%; at worst, ms | | 156; 694 |
+| cores at peak: hosts; I/O nodes | 0.5 | 6.5; 3.9 |
+
+What stands in the way is [what a gate loses once it is beyond its capacity](a-cheaper-gate.md#beyond-its-capacity-a-gate-loses-too-much), and then the kernel's cost for each datagram.
