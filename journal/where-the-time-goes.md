@@ -104,7 +104,7 @@ A second, at daefe813 with seed 86001 and 4% of the CPU time stolen, moved 367 i
 | 509772a8 | 88103 | 19 | failed | 29,728; 0 | 694 | 4.9 | 175 | 294 |
 | 509772a8 | 88104 | 14, and 2 more by a thread on each core | failed | 994,470; 34 | 1,608 | 10.8 | 172 | 314 |
 
-**It has passed once, and the last builds have not been played on a quiet machine.** The stolen share is of the whole run and all cores, so a gate loses much more in some seconds: with seed 88103 five of the six were overloaded at once, 15 s after the drain.
+**It has passed once, and the last builds have not been played on a quiet machine.** The stolen share is of the whole run and all cores, so a gate loses much more in some seconds: with seed 88103 all six were overloaded at once, 16 s after the drain.
 The 71 reordered packets were outside the drain and any overload, and were not traced.
 
 | `full-site-four-hosts` | limit | 509772a8, seed 88103 |
