@@ -1,6 +1,7 @@
 #include "routing/importer.h"
 
 #include "routing/claimed_tenant.h"
+#include "routing/joined_terms.h"
 #include "routing/state.h"
 
 namespace perch::routing {
@@ -62,7 +63,7 @@ bool Importer::has_next_hop_in(const std::vector<Ipv4Address>& pes) const {
 PathId Importer::decide(const Prefix& prefix) {
   const Policy& policy = rules_.policy;
   Policy::Terms matched = policy.decide(narrowed_, prefix);
-  spent_ += policy.prefix_cost();
+  spent_ += policy.prefix_cost() * (1 + static_cast<Cost>(std::ranges::count(narrowed_, kAndThen)));
   const auto known = std::ranges::find(outcomes_, matched, &Outcome::matched);
   if (known != outcomes_.end()) return *known->path;
 

@@ -2,6 +2,7 @@
 
 #include <forward_list>
 #include <set>
+#include <span>
 
 #include "base/random.h"
 #include "config/as_path_pattern.h"
@@ -9,6 +10,7 @@
 #include "config/route_targets.h"
 #include "routing/digest.h"
 #include "routing/interned.h"
+#include "routing/joined_terms.h"
 #include "routing/prefix_set.h"
 #include "routing/tenancy.h"
 
@@ -17,7 +19,7 @@ namespace {
 
 using config::Action;
 
-constexpr size_t kMostTerms = UINT16_MAX;
+constexpr size_t kMostTerms = kAndThen;
 
 constexpr Cost kRouteCost = 300;
 constexpr Cost kAttributeByteCost = 6;
@@ -178,19 +180,25 @@ Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
 }
 
 bool Policy::depends_on_prefix(const Terms& narrowed) const {
-  return std::ranges::any_of(narrowed,
-                             [&](uint16_t term) { return !compiled_->conditions[term].prefix_sets.empty(); });
+  return std::ranges::any_of(narrowed, [&](uint16_t term) {
+    return term != kAndThen && !compiled_->conditions[term].prefix_sets.empty();
+  });
 }
 
 Policy::Terms Policy::decide(const Terms& narrowed, const Prefix& prefix) const {
   const auto contains_prefix = [&](const PrefixSet* set) { return set->contains(prefix); };
   Terms matched;
-  for (const uint16_t term : narrowed) {
-    if (!std::ranges::all_of(compiled_->conditions[term].prefix_sets, contains_prefix)) continue;
-    matched.push_back(term);
-    if (compiled_->action(term) != Action::next) break;
+  for (auto first = narrowed.begin();;) {
+    const auto last = std::find(first, narrowed.end(), kAndThen);
+    for (const uint16_t term : std::span(first, last)) {
+      if (!std::ranges::all_of(compiled_->conditions[term].prefix_sets, contains_prefix)) continue;
+      matched.push_back(term);
+      if (compiled_->action(term) != Action::next) break;
+    }
+    if (last == narrowed.end() || !accepts(matched)) return matched;
+    matched.clear();
+    first = last + 1;
   }
-  return matched;
 }
 
 bool Policy::accepts(const Terms& matched) const {

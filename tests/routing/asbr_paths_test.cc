@@ -85,6 +85,35 @@ TEST_F(AsbrPaths, ATenantsNameKeepsThemOutButLetsNoneIn) {
   }
 }
 
+// Every policy of three such terms, against the plain policy run once under each name.
+TEST_F(AsbrPaths, ATenantsNameChangesNothingOnARouteThatGetsIn) {
+  using enum config::Action;
+  const Prefix other = Prefix::parse("198.51.100.0/24").value();
+  std::vector<config::Term> kinds;
+  for (const std::vector<std::string>& tenants : {std::vector<std::string>{}, {""}, {"north"}}) {
+    for (const config::Action action : {next, accept, reject}) {
+      kinds.push_back({.match = {.tenants = tenants}, .action = action});
+      kinds.push_back(kinds.back());
+      kinds.back().match.prefixes.push_back({route, route.length, route.length});
+    }
+  }
+  const Via via{.rd = rd_of(1, 1), .tenant_mark = Shared(TenantMark{"north"})};
+  const size_t count = kinds.size();
+  for (size_t n = 0; n < count * count * count; ++n) {
+    const Policy policy(
+        Policy::Definition{.terms = {kinds[n % count], kinds[n / count % count], kinds[n / count / count]}});
+    const Policy::Terms narrowed = narrow_import(policy, Family::ipv4, {}, {}, via, Protocol::ibgp);
+    for (const Prefix& prefix : {route, other}) {
+      const auto as = [&](std::string_view tenant) {
+        return policy.decide(policy.narrow(Family::ipv4, {}, {}, tenant, Protocol::ibgp), prefix);
+      };
+      const Policy::Terms matched =
+          policy.decide(narrowed, policy.depends_on_prefix(narrowed) ? prefix : Prefix{});
+      ASSERT_EQ(matched, as(policy.accepts(as("north")) ? "" : "north")) << n;
+    }
+  }
+}
+
 TEST_F(AsbrPaths, EqualOnesShareTheRds) {
   int by_first = 0;
   for (uint64_t rd = 0; rd < 200; ++rd) {
