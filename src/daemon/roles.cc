@@ -249,8 +249,9 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
     settings.is_kernel_overloaded = std::bind_front(&offload::QueueWatch::is_overloaded, offloaded->queues());
     on_control_round = [&loop] { loop.let_control_gather(); };
     settings.linger = std::max(settings.linger, runtime::kControlLinger);
-    settings.fast_path_fault = [&offloaded](bool has_arrivals) {
-      offloaded->keeper()->note_arrivals(has_arrivals);
+    settings.note_arrival = std::bind_front(&offload::HookKeeper::note_arrival, offloaded->keeper());
+    settings.fast_path_fault = [&offloaded] {
+      offloaded->keeper()->review_arrivals();
       return offloaded->fault();
     };
     settings.set_source_ports =

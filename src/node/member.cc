@@ -73,14 +73,15 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
     const Time now = network_.now();
     fabric_.note_progress(now);
     if (socket == runtime::Socket::outside) {
-      has_arrivals_ = true;
       // What has waited out a long pause was given up by its sender, and may no longer have the same route.
       if (now - polled_at_ <= ownership::kExpiry) on_outside(now, datagram);
     } else if (const auto bundle = fabric_.receive(now, datagram)) {
       on_bundle(now, *bundle);
     }
   }
-  if (socket == runtime::Socket::outside) after_outside();
+  if (socket != runtime::Socket::outside) return;
+  after_outside();
+  if (settings_.note_arrival && !datagrams.empty()) settings_.note_arrival(network_.now(), datagrams.back());
 }
 
 void Member::on_message(runtime::StreamId stream, Bytes message) {
@@ -187,8 +188,7 @@ Time Member::send_report(Time now) {
   body.set_overloaded(network_.load().has_lasted);
   body.set_short_of_cpu(network_.load().is_short_of_cpu);
   body.set_leaving(departure_.has_value());
-  if (settings_.fast_path_fault)
-    body.set_fast_path_fault(settings_.fast_path_fault(std::exchange(has_arrivals_, false)));
+  if (settings_.fast_path_fault) body.set_fast_path_fault(settings_.fast_path_fault());
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];

@@ -76,7 +76,6 @@ class Member : public runtime::Node {
   ReportFilter filter_;
   std::optional<Departure> departure_;
   Format format_ = settings_.formats.oldest;
-  bool has_arrivals_ = false;  // from outside, since the last report
   bool fenced_ = false;
   std::set<CustomerId> changed_;
   bool report_wanted_ = false;

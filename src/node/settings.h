@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/datagram.h"
 #include "base/format.h"
 #include "base/host_memory.h"
 #include "base/time.h"
@@ -60,8 +61,8 @@ struct Settings {
   // I/O nodes only: where their fast path runs, and why nowhere faster.
   std::string fast_path;
   std::string fast_path_reason;
-  // Why it is not in use at present, if it is not. It is told whether the socket has had datagrams meanwhile.
-  std::function<std::string(bool has_arrivals)> fast_path_fault;
+  std::function<std::string()> fast_path_fault;             // why it is not in use at present, if it is not
+  std::function<void(Time, const Datagram&)> note_arrival;  // of the last of each batch from outside
   std::function<bool()> is_kernel_overloaded;
   std::function<double()> take_busy_share;  // of the recent time of the busiest thread or core that forwards
   // Tells it which source port to send from in the place of each, by the numbers of Datagram::flow_port.

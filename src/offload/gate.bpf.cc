@@ -247,6 +247,18 @@ PERCH_INLINED Verdict forward(Hook hook) {
   return verdict;
 }
 
+// For the HookKeeper.
+PERCH_INLINED void note_passed_up(__sk_buff* context) {
+  auto* own = element_of<Uplink>(&uplink);
+  uint8_t* frame = bytes_at<kFrameAt>(context, 0);
+  if (own == nullptr || frame == nullptr) return;
+  const UdpHeaders headers(frame);
+  if (swap16(headers.destination_port()) != own->ports[0]) return;
+  const uint32_t vni = fib::get<uint32_t>(frame + UdpHeaders::kBytes + 4) >> 8;
+  own->passed_up_at_ns[Uplink::slot_of_sender(swap32(headers.source()), vni)] =
+      helper<BPF_FUNC_ktime_get_boot_ns>() + own->clock_offset_ns;
+}
+
 }  // namespace
 
 // "frags" lets it onto a device with a jumbo MTU.
@@ -261,7 +273,11 @@ extern "C" PERCH_SECTION("tc") int perch_gate_tc(__sk_buff* context) {
   // Some drivers leave even the headers in a page of their own.
   if (bytes_at<kFrameAt>(context, 0) == nullptr) helper<BPF_FUNC_skb_pull_data>(context, kFrameAt);
   const Verdict verdict = forward(TcHook{context});
-  if (verdict != Verdict::send) return verdict == Verdict::drop ? TC_ACT_SHOT : TC_ACT_UNSPEC;
+  if (verdict == Verdict::drop) return TC_ACT_SHOT;
+  if (verdict != Verdict::send) {
+    note_passed_up(context);
+    return TC_ACT_UNSPEC;
+  }
   constexpr uint32_t kLoopback = 1;  // there, the switch is on this machine and the frame has all but arrived
   return context->ifindex == kLoopback ? TC_ACT_OK : helper<BPF_FUNC_redirect>(context->ifindex, 0L);
 }

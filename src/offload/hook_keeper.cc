@@ -3,11 +3,19 @@
 #include <bpf/bpf.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/system.h"
+
 namespace perch::offload {
 namespace {
 
-// A datagram may pass the hook before one call of note_arrivals(), and be read after it.
+// A datagram may pass the hook before one call of review_arrivals(), and be read after it.
 constexpr int kArrivalsUntilBypassed = 3;
+
+// Several times what a full socket holds.
+constexpr Duration kLongestWaitAtSocket = 4s;
+
+constexpr const char* kBypassed =
+    "VXLAN does not pass its hook; an earlier filter takes it, or it arrives by another device";
 
 }  // namespace
 
@@ -32,6 +40,8 @@ Result<> check_suits(Hook hook, const Device& device) {
 
 Result<> HookKeeper::attach(const Device& device) {
   unseen_arrivals_ = 0;
+  judges_from_ = runtime::monotonic_now() + kLongestWaitAtSocket;
+  bypassed_until_ = Time{};
   if (hook_ == Hook::xdp) {
     auto link = object_.attach_xdp(device.index);
     if (!link) return link.error();
@@ -81,7 +91,28 @@ void HookKeeper::go_before_all_filters(const Device& device) {
   spdlog::warn("event=fast_path_restored hook=tcx device={}", device.name);
 }
 
-void HookKeeper::note_arrivals(bool has_any) {
+void HookKeeper::note_arrival(Time now, const Datagram& datagram) {
+  constexpr size_t kVniAt = 4;
+  has_arrivals_ = true;
+  // If this thread has stood still, datagrams have waited for longer.
+  if (now - std::exchange(arrival_at_, now) > kLongestWaitAtSocket / 2)
+    judges_from_ = now + kLongestWaitAtSocket;
+  const Bytes bytes = datagram.bytes;
+  if (hook_ != Hook::tc || now < judges_from_.load() || bytes.size() < kVniAt + 4) return;
+  const uint32_t vni = bytes[kVniAt] << 16 | bytes[kVniAt + 1] << 8 | bytes[kVniAt + 2];
+  const std::atomic_ref passed_up_at_ns(
+      uplink_.passed_up_at_ns[Uplink::slot_of_sender(datagram.peer.address.value, vni)]);
+  if (now - Time(passed_up_at_ns.load() * 1ns) > kLongestWaitAtSocket)
+    bypassed_until_ = now + kLongestWaitAtSocket;
+}
+
+bool HookKeeper::is_partly_bypassed(const Device& device) const {
+  return tc_filter_ && runtime::monotonic_now() < bypassed_until_.load() &&
+         Netlink::has_other_filter(device.index, node_.port, TcFilter::kProgram);
+}
+
+void HookKeeper::review_arrivals() {
+  const bool has_any = std::exchange(has_arrivals_, false);
   if (std::atomic_ref(uplink_.has_run).exchange(0) != 0) {
     unseen_arrivals_ = 0;
   } else if (has_any && unseen_arrivals_ < kArrivalsUntilBypassed) {
@@ -91,18 +122,20 @@ void HookKeeper::note_arrivals(bool has_any) {
 
 Device HookKeeper::check(Netlink& netlink) {
   const Result<Device> device = keep_attached(netlink);
-  if (device && tc_filter_ && unseen_arrivals_ == kArrivalsUntilBypassed) go_before_all_filters(*device);
+  const bool lacks_some = device && is_partly_bypassed(*device);
+  if (device && tc_filter_ && (lacks_some || unseen_arrivals_ == kArrivalsUntilBypassed))
+    go_before_all_filters(*device);
   const std::string cause = device ? "" : device.error().message;
   if (!device && cause != fault()) spdlog::warn("event=fast_path hook=udp cause={:?}", cause);
   const std::scoped_lock lock(mutex_);
-  fault_ = cause;
+  fault_ = lacks_some && tc_filter_ ? kBypassed : cause;
   return device ? *device : Device{};
 }
 
 std::string HookKeeper::fault() const {
   const std::scoped_lock lock(mutex_);
   if (!fault_.empty() || unseen_arrivals_ < kArrivalsUntilBypassed) return fault_;
-  return "VXLAN does not pass its hook; an earlier filter takes it, or it arrives by another device";
+  return kBypassed;
 }
 
 }  // namespace perch::offload

@@ -19,9 +19,10 @@ constexpr size_t kLongestMessageBytes = 32 << 10;
 template <class Header>
 class Request {
  public:
-  Request(uint16_t type, const Header& header) : message_(mnl_nlmsg_put_header(bytes_.data())) {
+  Request(uint16_t type, const Header& header, uint16_t flags = 0)
+      : message_(mnl_nlmsg_put_header(bytes_.data())) {
     message_->nlmsg_type = type;
-    message_->nlmsg_flags = NLM_F_REQUEST;
+    message_->nlmsg_flags = NLM_F_REQUEST | flags;
     *static_cast<Header*>(mnl_nlmsg_put_extra_header(message_, sizeof header)) = header;
   }
 
@@ -77,6 +78,13 @@ IpAddress as_address(Bytes value) {
   IpAddress address{value.size() == 4 ? Family::ipv4 : Family::ipv6};
   std::ranges::copy(value.first(std::min(value.size(), address.octets.size())), address.octets.begin());
   return address;
+}
+
+// Empty unless the filter has one.
+std::string program_of(const nlmsghdr& filter) {
+  const Bytes attributes = attributes_of<tcmsg>(filter);
+  if (as_text(value_of(attributes, TCA_KIND)) != "bpf") return {};
+  return as_text(value_of(value_of(attributes, TCA_OPTIONS), TCA_BPF_NAME));
 }
 
 }  // namespace
@@ -200,12 +208,33 @@ std::string Netlink::bpf_filter(int device, uint32_t priority, uint32_t handle) 
                                               .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_INGRESS),
                                               .tcm_info = TC_H_MAKE(priority << 16, htons(ETH_P_ALL))});
   std::string name;
-  ask(request.message(), [&](const nlmsghdr& answer) {
-    const Bytes attributes = attributes_of<tcmsg>(answer);
-    if (as_text(value_of(attributes, TCA_KIND)) == "bpf")
-      name = as_text(value_of(value_of(attributes, TCA_OPTIONS), TCA_BPF_NAME));
-  });
+  ask(request.message(), [&](const nlmsghdr& answer) { name = program_of(answer); });
   return name;
+}
+
+// On a socket of its own, as the rest of the list goes unread.
+bool Netlink::has_other_filter(int device, uint32_t priority, std::string_view program) {
+  const Request request(RTM_GETTFILTER,
+                        tcmsg{.tcm_ifindex = device, .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_INGRESS)},
+                        NLM_F_DUMP);
+  Result<Netlink> netlink = open();
+  if (!netlink) return false;
+  const mnl_socket* socket = netlink->socket_.get();
+  Buffer& received = netlink->received_;
+  if (mnl_socket_sendto(socket, &request.message(), request.message().nlmsg_len) < 0) return false;
+  for (int bytes = 0;
+       (bytes = static_cast<int>(mnl_socket_recvfrom(socket, received.data(), received.size()))) > 0;) {
+    for (const auto* each = reinterpret_cast<const nlmsghdr*>(received.data()); mnl_nlmsg_ok(each, bytes);
+         each = mnl_nlmsg_next(each, &bytes)) {
+      if (each->nlmsg_type != RTM_NEWTFILTER) return false;
+      const auto& filter = header_of<tcmsg>(*each);
+      // One without a handle only heads those of its priority.
+      if (filter.tcm_handle != 0 && TC_H_MAJ(filter.tcm_info) >> 16 <= priority &&
+          !program_of(*each).starts_with(program))
+        return true;
+    }
+  }
+  return false;
 }
 
 Netlink::Changes Netlink::take_changes() {

@@ -52,6 +52,8 @@ class Netlink {
   std::optional<MacAddress> neighbour(int device, const IpAddress& address);
   // The name of the program in that ingress filter; empty if there is none.
   std::string bpf_filter(int device, uint32_t priority, uint32_t handle);
+  // Whether an ingress filter at that priority or before it runs anything but such a program.
+  static bool has_other_filter(int device, uint32_t priority, std::string_view program);
 
   struct Changes {
     std::set<IpAddress> neighbours;

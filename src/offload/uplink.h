@@ -34,6 +34,10 @@ struct Uplink {
     return switch_address * 0x9e3779b1U >> (32 - kSlotBits);
   }
 
+  static constexpr uint32_t slot_of_sender(uint32_t switch_address, uint32_t vni) {
+    return first_slot(switch_address * 0x85ebca6bU + vni);
+  }
+
   int64_t clock_offset_ns;  // how far the clock of the tables is ahead of the kernel's
   uint64_t mac;
   uint64_t has_run;  // set by each datagram for the node that passes the hook, and cleared by the HookKeeper
@@ -42,6 +46,8 @@ struct Uplink {
   // paths.
   uint16_t ports[NextHop::kPorts];
   NextHop next_hops[(1 << kSlotBits) + kSlotsTried];
+  // By slot_of_sender(): when the tc filter last left such a datagram to the socket, by the tables' clock.
+  int64_t passed_up_at_ns[1 << kSlotBits];
 };
 
 }  // namespace perch::offload

@@ -12,7 +12,7 @@ from world import REAL_ROOT, eventually
 pytestmark = [pytest.mark.long, pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 
-def play(world, priority, only_from_west=False):
+def play(world, priority, match="u32 0 0", stays=False):
     with closing(BehindBorders(world, io_apart=True)) as network:
         site, acme = network.site, network.add_customer("acme")
         west, east = Host(network, acme, 1), Host(network, acme, 2)
@@ -21,7 +21,7 @@ def play(world, priority, only_from_west=False):
         node = site.customer("acme")["standby"]
         machine = site.machines[node]
         # Takes every IPv4 packet and lets it pass, as a mirror, a policer or a monitoring agent does.
-        match = f"ip src {west.machine.address}" if only_from_west else "u32 0 0"
+        match = match.format(switch=west.machine.address, vni=west.vni << 8)
         machine.run(f"tc filter add dev uplink ingress priority {priority} protocol ip u32 match {match} flowid 1:1")
         site.perch(f"move acme --to {node}")
         eventually(lambda: west.reaches(east.address["ipv4"]))
@@ -39,15 +39,23 @@ def play(world, priority, only_from_west=False):
         has_tcx = tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 6)
         assert at_socket == 0 or not has_tcx, row
         assert (site.json("status")["verdict"] == "healthy") == (at_socket == 0)
+        assert not stays or "perch_gate_tc" in machine.run("tc filter show dev uplink ingress")
 
 
 def test_a_filter_at_priority_1(world):
     play(world, priority=1)
 
 
-@pytest.mark.known_bug("PX8b", "packets went to the node's socket")
 def test_a_filter_that_takes_only_one_switchs_packets(world):
-    play(world, priority=1, only_from_west=True)
+    play(world, priority=1, match="ip src {switch}")
+
+
+def test_a_filter_that_takes_only_one_vni(world):
+    play(world, priority=1, match="u32 {vni:#x} 0xffffff00 at 32")
+
+
+def test_an_earlier_filter_that_takes_no_vxlan_keeps_its_place(world):
+    play(world, priority=1, match="ip protocol 6 0xff", stays=True)
 
 
 def test_control_a_filter_behind_perchs(world):
