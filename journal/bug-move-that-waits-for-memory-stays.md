@@ -10,6 +10,7 @@ It does so too once it has its former `border_pair` again. No live route is with
 **Cause.** Each pair holds the customer's routes twice: from the customer, and from the other pair. Both drop some, so neither gives the other a receipt, and the way back needs one as the way there does.
 
 **Considered, not tried.** Keeping no other pair's copy of a route that a border has from its PE. The copies would have to be asked for before the customer leaves.
+Asking for no receipt on the way back is unsafe as things are: the first pair may have dropped some of the customer's own routes, to hold the other's copies. Either change alters rule 16, so `spec/pairs.pml` needs a limit on memory first.
 
 **Until it is fixed.** Raise `borders.memory_mb` to twice what the pair's routes take, and the move ends.
 
