@@ -813,7 +813,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RW3 | [A sandbox that returned from a cut dropped live routes, if it was back first with a border that had lost their site](bug-sandbox-back-with-one-border-drops-the-others-routes.md) | fixed |
 | SG4 | [A renamed tenant drops out of the terms that matched it by a pattern](bug-renamed-tenant-leaves-a-pattern.md) | fixed |
 | SG5 | [Damage to a host's RPKI file can put off its expiry](bug-damaged-rpki-file-never-expires.md) | fixed |
-| SG7 | [A tenant's name that came by an ASBR escapes what a policy sets on unnamed routes](bug-forged-name-gains-a-preference.md) | open |
+| SG7 | [A tenant's name that came by an ASBR escaped what a policy sets on unnamed routes](bug-forged-name-gains-a-preference.md) | fixed |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | SX5, SX6 | [A first table, or a refresh, could have another revision's tags](bug-first-table-has-old-tags.md) | fixed |
 | SX7 | [A reflector that was drained by any preference but 0 sent packets to the standby site](bug-one-reflectors-change-hides-the-other.md) | fixed |
@@ -977,7 +977,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PX1e | [The status does not name a core gateway that sessions and flows have gone around](bug-status-names-no-half-dead-gateway.md) | fixed |
 | PX2b | [A site was `healthy` while its sessions were reset every 9 s](bug-flapping-session-is-healthy.md) | fixed |
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](bug-earlier-tc-filter.md) | fixed |
-| PX8b | [An earlier tc filter that takes only some packets away from the fast path goes unseen](bug-filter-takes-some-switches-from-the-kernel.md) | open |
+| PX8b | [An earlier tc filter that takes only some packets away from the fast path went unseen](bug-filter-takes-some-switches-from-the-kernel.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |

@@ -10,7 +10,7 @@ A scripted PE behind a reflector did the same, as a sandbox takes such communiti
 
 **Cause.** Across an ASBR a tenant's mark is large communities, which other vendors' PEs take from their customers unchanged. While a mark could only keep a route out, forging one gained nothing. With `tenants` it lets one in.
 
-**Fix.** A name that came by an ASBR only keeps a route out: a term must take the route with that name and without (`routing/claimed_tenant`).
+**Fix.** A name that came by an ASBR only keeps a route out: the policy must take the route with that name and without (`routing/claimed_tenant`).
 
 **What is left.** Behind a reflector, [a name is believed](bug-router-behind-another-pe-forges-a-mark.md).
 

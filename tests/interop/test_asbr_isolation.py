@@ -127,7 +127,6 @@ def test_nor_can_one_behind_another_vendors_pe(world: World) -> None:
         assert FAR not in service.router.prefixes(), "it passes for a tenant"
 
 
-@pytest.mark.known_bug("SG7", "the name gained")
 def test_nor_does_a_name_gain_it_a_preference(world: World) -> None:
     with closing(Core(world)) as net:
         asbr = net.add_asbr(FIRST)
