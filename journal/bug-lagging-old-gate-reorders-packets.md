@@ -15,6 +15,7 @@ In standard VXLAN a heavy sender's frames also passed each other as it was diver
 **Fix.** The old gate answers once it has read its sockets up to the question and has none of the customer's frames left. A frame waits for two answers to questions that were put after it came, so the
 wait is as long as the old gate's lag and needs no timer. The frames then join the customer's backlog, where they used to be forwarded in one go.
 The excess queue is not read until the data queue has been read up to the diversion, and is read first once the overload is over.
+At first an empty excess queue took the data queue's turn then, and a test that marks both readable in every round never ended.
 
 **Tried.** At first the new gate gave up on an old one that it doubted, after 30 ms of silence. On a machine of which a third was stolen, 4,864 packets were still reordered. It now waits until that gate counts as down.
 

@@ -26,6 +26,9 @@ It was closed on that run, and opened again once the test's own two cases had be
 | borders, seed 98211 | 721 ms | 0.35% | 40 s |
 | direct, seed 99318 | 238 ms | none | 29 s |
 
+On another machine, with no time stolen, the first case passed: 29 ms, and 14 s for the patch. But so did 3a4c58bd, which has no pacing, with 43 ms and 8 s.
+The gates lost 6 million of the heavy customers' packets there, and 15 million on the first. So a pass tells more of the machine than of the build, and on a fast one the test's mark is wrong.
+
 **Until it is fixed.** Give I/O nodes cores of their own, and limit heavy customers' rates.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k overloaded-gates`. It needs the whole machine.

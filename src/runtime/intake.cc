@@ -144,7 +144,10 @@ bool Intake::catch_up(Node& node) {
 
 void Intake::read_batch(Node& node, size_t index) {
   // What an overload has left there came first.
-  if (index == kData && !is_overloaded() && sources_[kExcess].has_more) index = kExcess;
+  if (index == kData && !is_overloaded() && sources_[kExcess].has_more) {
+    read_batch(node, kExcess);
+    if (sources_[kExcess].has_more) return;
+  }
   Source& source = sources_[index];
   const Time now = clock_();
   if (index == kData && !withheld_.empty()) {

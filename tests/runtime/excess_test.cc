@@ -10,7 +10,7 @@ namespace {
 // Gives one datagram at a time.
 class QueuePort : public Port {
  public:
-  explicit QueuePort(size_t& waiting) : waiting_(waiting) {}
+  explicit QueuePort(size_t& waiting, Duration wait = {}) : waiting_(waiting), wait_(wait) {}
 
   [[nodiscard]] int fd() const override { return -1; }
   [[nodiscard]] bool is_readable() const override { return waiting_ > 0; }
@@ -20,7 +20,7 @@ class QueuePort : public Port {
     return {&datagram_, count};
   }
   [[nodiscard]] bool drained() const override { return waiting_ == 0; }
-  [[nodiscard]] Duration waited(size_t /*datagram*/) const override { return {}; }
+  [[nodiscard]] Duration waited(size_t /*datagram*/) const override { return wait_; }
   void set_batch_bytes(size_t /*bytes*/) override {}
   void resize_receive_buffer(size_t /*bytes*/) override {}
   bool sort_with(const BpfProgram& /*sorter*/) override { return true; }
@@ -30,6 +30,7 @@ class QueuePort : public Port {
 
  private:
   size_t& waiting_;
+  Duration wait_;
   Datagram datagram_;
 };
 
@@ -46,11 +47,16 @@ class ExcessQueue : public testing::Test, public Node {
   size_t read_beside(size_t others, bool is_timer_due) {
     constexpr size_t kPlenty = 1000;
     std::array<size_t, Intake::kSources> waiting{};
+    Intake::Ports ports;
+    for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i], 50ms);
+    Intake intake(std::move(ports), [this] { return now_; });
+    waiting[Intake::kData] = 40'000;
+    intake.note_readable(Intake::kData);
+    intake.read(*this, 1s);
+    EXPECT_TRUE(intake.load().is_overloaded);
+
     waiting[Intake::kData] = others;
     waiting[Intake::kExcess] = kPlenty;
-    Intake::Ports ports;
-    for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i]);
-    Intake intake(std::move(ports), [this] { return now_; });
     intake.end_round(now_, is_timer_due);
     intake.note_readable(Intake::kData);
     intake.note_readable(Intake::kExcess);
@@ -85,6 +91,23 @@ TEST_F(PausedNode, GetsWhatHasJustComeOnlyOnceItHasBeenPolled) {
 }
 
 TEST_F(ExcessQueue, WaitsWhileOtherSendersDo) { EXPECT_EQ(read_beside(100, /*is_timer_due=*/false), 0); }
+
+TEST_F(ExcessQueue, GoesFirstOutsideAnOverloadAndTakesNoTurnFromDataWhenItIsEmpty) {
+  std::array<size_t, Intake::kSources> waiting{};
+  Intake::Ports ports;
+  for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i]);
+  Intake intake(std::move(ports), [this] { return now_; });
+  const auto data_read_beside = [&](size_t excess) {
+    waiting[Intake::kData] = 10;
+    waiting[Intake::kExcess] = excess;
+    intake.note_readable(Intake::kData);
+    intake.note_readable(Intake::kExcess);
+    intake.read(*this, {});
+    return 10 - waiting[Intake::kData];
+  };
+  EXPECT_EQ(data_read_beside(5), 0);
+  EXPECT_EQ(data_read_beside(0), 1);
+}
 
 TEST_F(ExcessQueue, AndDataGetNoneOfTheTimeThatALongRoundEarnsControl) {
   std::array<size_t, Intake::kSources> waiting{1000, 1000, 1000, 1000};
