@@ -1,12 +1,14 @@
 """A border moves while its routes change fast, and a host is lost just as the target has its copy, and replays the
 journal that was sent ahead of that."""
 
+import os
 import threading
 import time
 from contextlib import closing, suppress
 
 import pytest
 from borders import BehindBorders
+from earlier_builds import LAST_RELEASE, programs_of
 from large_tables import TableReflector, vpn_announcement, vpn_withdrawal, wait_until_protected
 from scripted_router import Router
 from scripted_site import seconds_until
@@ -46,9 +48,21 @@ class Churn:
         return {f"20.{each >> 8}.{each & 255}.0/24" for each in self.prefixes(last)}
 
 
-@pytest.mark.parametrize("lost", ["owner", "shadow", "target"])
-@pytest.mark.parametrize("when", ["copying", "copied"])
-def test_no_session_or_route_is_lost(world, lost, when):
+def go_back(site, host):
+    """Restarts it with the last release."""
+    site.perch(f"drain {host}")
+    site.kill(host)
+    site.perchd = os.environ.get("PERCH_UPGRADE_FROM") or f"{programs_of(LAST_RELEASE)}/perchd"
+    site.start(host)
+    eventually(lambda: all(node["state"] != "down" for node in site.json("nodes")["nodes"]))
+    site.perch(f"undrain {host}")
+
+
+@pytest.mark.parametrize("lost, when, earlier", [
+    *((lost, when, None) for lost in ("owner", "shadow", "target") for when in ("copying", "copied")),
+    ("owner", "copied", "owner"), ("owner", "copied", "target"),
+    pytest.param("owner", "copied", "shadow", marks=pytest.mark.known_bug("SM3", "protected_as_site_allows"))])
+def test_no_session_or_route_is_lost(world, lost, when, earlier):
     with closing(BehindBorders(world, reflector=TableReflector, hosts=6, addresses=["100.64.0.1"],
                                node_settings="copy_mb_per_s: 1")) as net:
         site, reflector = net.site, net.reflectors[0]
@@ -61,22 +75,29 @@ def test_no_session_or_route_is_lost(world, lost, when):
         eventually(lambda: all(each["routes"] == 4 * VRFS for each in site.json("get customers")["borders"]))
         wait_until_protected(site)
 
+        def spare_host():
+            used = {site.customer(f"border:{each}")[seat] for each in "ab" for seat in ("owner", "shadow")}
+            return min(set(site.names("host")) - used)
+
+        if earlier:
+            go_back(site, old := spare_host())
+            for seat in {"owner": ["owner"], "shadow": ["owner", "shadow"], "target": []}[earlier]:
+                site.perch(f"move border:a --to {old if seat == 'owner' else site.customer('border:a')['shadow']}")
+            wait_until_protected(site)
         churn.thread.start()
-        seats = site.customer("border:a")
-        others = {site.customer("border:b")[each] for each in ("owner", "shadow")}
-        seats["target"] = min(set(site.names("host")) - others - {seats["owner"], seats["shadow"]})
+        seats = site.customer("border:a") | {"target": spare_host()}
+        assert not earlier or seats[earlier] == old
         log = site.processes[seats["target"]].log
         before = log.read_text().count(f"event={when}")
-        mover = world.start("move", f"perch --config site/admin.yaml move border:a --to {seats['target']} --timeout 90s")
-        took_s = seconds_until(lambda: log.read_text().count(f"event={when}") > before, 90)
+        mover = world.start("move", f"perch --config site/admin.yaml move border:a --to {seats['target']}")
+        assert seconds_until(lambda: log.read_text().count(f"event={when}") > before, 90) < 90
         time.sleep(2 if when == "copying" else 0)
         site.kill(seats[lost])
-        mover.wait()
         wait_until_protected(site, 120)
+        mover.wait()
         site.perch(f"move border:a --to {site.customer('border:a')['shadow']}")
         churn.stop.set()
         churn.thread.join()
-        print(lost, when, took_s, mover.log.read_text()[-200:])
 
         eventually(lambda: link.router.prefixes() == churn.watched(), 10)
         eventually(lambda: all(each["routes"] == 4 * VRFS for each in site.json("get customers")["borders"]), 10)

@@ -23,6 +23,10 @@ LENGTHS = [0, 7, 8, 11, 12, 15, 16, 17, 22, 23, 24, 24, 25, 26, 32]
 COPIES, PORT = 12, 9000  # one miss in four fills the gate's cache
 
 
+def label_of(packet):
+    return int.from_bytes(packet.payload[8:12]) >> 12
+
+
 class Tenant:
     """Its first station sends. The other two, and the PEs, are next hops."""
 
@@ -128,7 +132,8 @@ class Game:
     def change(self):
         tenant = self.chance.choice(self.tenants)
         deed = self.chance.choice(
-            [self.announce, self.withdraw, self.add_static, self.remove_static] * 4 + [self.announce, self.add_static] * 2
+            [self.announce, self.withdraw, self.add_static, self.remove_static] * 4
+            + [self.announce, self.add_static] * 2
             + [self.filter, self.revoke, self.shut_circuit, self.trade_circuits, self.move_gate, self.move_owner])
         self.log.append((deed.__name__, tenant.name))
         deed(tenant)
@@ -147,7 +152,7 @@ class Game:
         sender = tenant.stations[0]
         sender.send(sender.gateway, udp(sender.ipv4, "30.0.0.1", 1, 1, b""))
         time.sleep(0.05)
-        return any(each.ports[1] == 6635 and int.from_bytes(each.payload[8:12]) >> 12 == label for each in self.pes[0].got)
+        return any(each.ports[1] == 6635 and label_of(each) == label for each in self.pes[0].got)
 
     def send(self):
         """Returns where the packets should arrive."""
@@ -177,8 +182,8 @@ class Game:
         got = Counter((each.payload[8:].decode(), station.vni)
                       for station in self.stations for each in list(station.got) if each.ports[1] == PORT)
         for address, pe in zip(PES, self.pes):
-            got += Counter((each.payload[40:].decode(), (address, int.from_bytes(each.payload[8:12]) >> 12))
-                           for each in list(pe.got) if each.ports[1] == 6635 and each.payload[34:36] == PORT.to_bytes(2))
+            got += Counter((each.payload[40:].decode(), (address, label_of(each))) for each in list(pe.got)
+                           if each.ports[1] == 6635 and each.payload[34:36] == PORT.to_bytes(2))
         return got
 
     def check(self):

@@ -25,7 +25,8 @@ def planned_mb_as_the_table_comes(world):
 
         def planned_mb():
             time.sleep(4)
-            return next(each for each in site.json("nodes")["nodes"] if each["name"] == host)["memory_planned_bytes"] / 2**20
+            node, = (each for each in site.json("nodes")["nodes"] if each["name"] == host)
+            return node["memory_planned_bytes"] / 2**20
 
         planned = [planned_mb()]
         for end in ROUTES // 2, ROUTES:

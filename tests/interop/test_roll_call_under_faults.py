@@ -22,6 +22,11 @@ def hosts_of(site, *names):
     return {site.customer(name)[each] for name in names for each in ("owner", "shadow")}
 
 
+def from_the_core(site, name):
+    circuits = site.json(f"show circuits {name}")["circuits"]
+    return next(each for each in circuits if each["name"] == "core")["received_packets"]
+
+
 def restart(site, hosts):
     site.kill(*hosts)
     for host in hosts:
@@ -44,8 +49,9 @@ def test_dead_routes_go_in_time_and_live_ones_stay(world, member, after_s, borde
             seat(site, name, f"io-{number}", f"host-{number}")
         eventually(lambda: watcher.router.prefixes() >= DEAD | LIVE and len(watcher.router.prefixes()) > 2 * MEMBERS)
         time.sleep(12)
-        received = [site.json("show circuits witness")["circuits"][0]["received_packets"] for _ in "12" if not time.sleep(4)]
-        assert received[1] - received[0] < MEMBERS, "the members still probe each other"
+        before = from_the_core(site, "witness")
+        time.sleep(4)
+        assert from_the_core(site, "witness") - before < MEMBERS, "the members still probe each other"
 
         lost_at, victim.router.is_away = time.monotonic(), True
         if member == "for_good":
@@ -61,7 +67,7 @@ def test_dead_routes_go_in_time_and_live_ones_stay(world, member, after_s, borde
         seconds_until(lambda: not watcher.router.prefixes() & DEAD, 150)
         gone_s = time.monotonic() - lost_at
         time.sleep(max(0, lost_at + 125 - time.monotonic()))
-        losses = [(round(at - lost_at), what, key) for at, what, key in watcher.router.losses(lost_at) if key in DEAD | LIVE]
-        print(member, after_s, borders, received, losses, watcher.router.events("down"), site.perch("status", check=False))
+        losses = {key: round(at - lost_at) for at, _, key in watcher.router.losses(lost_at) if key in DEAD | LIVE}
+        print(member, after_s, borders, losses)
         assert gone_s <= 120 and not watcher.router.prefixes() & DEAD
-        assert borders == "for_good" or not [each for each in losses if each[2] in LIVE]
+        assert borders == "for_good" or not LIVE & set(losses)
