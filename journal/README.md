@@ -1168,6 +1168,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
 | S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
 | S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
+| SM3 | [A busy border that runs on 0.2.1 is copied again and again if copies are slow](bug-old-border-is-copied-for-ever.md) | open |
 | ST9 | [With one I/O node silent, an unconfirmed prune was not rolled back](bug-rollback-waits-for-a-dead-io-node.md) | fixed |
 | TL2 | [A voter with a damaged record kept a sound new controller out](bug-damaged-voter-keeps-a-learner-out.md) | fixed |
 | TL4 | [A controller whose record.json was damaged did not rejoin](bug-damaged-record-file.md) | fixed |
@@ -1251,6 +1252,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OV2 | [A gate that had been overloaded called its paths lossy or lost](bug-overloaded-gate-blames-its-paths.md) | fixed |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](bug-waking-hosts-are-failed-over.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
+| SM2 | [Half-way through a new table, the leader gives its room to others](bug-plan-shrinks-in-mid-table.md) | open |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
 | U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
 | V24 | [A packet from the backbone still paid for every path and next hop of its prefix](bug-packets-search-all-paths.md) | fixed |

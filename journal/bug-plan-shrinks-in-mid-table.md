@@ -10,7 +10,7 @@ In two of three runs the lab gave up with sessions still down. In the third a dr
 **Cause.** `Customer::footprint()` adds a guess for the `expected_routes` that have yet to come, and subtracts the sandbox's `routes` for those that have. But these are paths, and each prefix of the backbone has two, one from each border or reflector.
 So at half of such a table nothing more is expected. In the test the plan is 19.2 MB with no routes, 0.97 MB half-way, and 1.92 MB at the end. The manual does not say which of the two `expected_routes` counts. The lab gives it prefixes.
 
-**Considered, not tried.** Sandboxes could report their prefixes. Or the guess could stand until each peer has sent End-of-RIB, and no move that is only for load be made until then.
+**Considered, not tried.** The leader is told only paths, so sandboxes could report `Table::prefixes()`, by a new field in `ReplicaReport` and `Figures`. Or the guess could stand until each peer has sent End-of-RIB, and no move that is only for load be made until then.
 
 **Until it is fixed.** In `expected_routes`, count each route from the backbone twice.
 
