@@ -35,16 +35,24 @@ void ClientWatch::Stream::add(Time now, const tcp::Segment& segment) {
   if (sequence == *first && payload.size() >= kMarkerBytes + 2)
     after_open = sequence + load_be<uint16_t>(&payload[kMarkerBytes]);
   const tcp::Sequence its_end = sequence + static_cast<uint32_t>(payload.size());
-  if (!has_whole_table()) {
-    Buffer joined = sequence == end ? tail : Buffer();
-    append(joined, payload);
-    for (uint8_t afi = 1; afi <= 2; ++afi) end_of_rib.at(afi - 1) |= has_end_of_rib(joined, afi);
-    if (its_end > end) tail = copy_of(Bytes(joined).last(std::min(joined.size(), kLongestEndOfRibBytes)));
-  }
+  if (!has_whole_table()) seek_end_of_rib(static_cast<uint32_t>(sequence - *first), payload);
   if (its_end > end) {
     end = its_end;
     heard_at = now;
   }
+}
+
+void ClientWatch::Stream::seek_end_of_rib(uint32_t offset, Bytes payload) {
+  const auto its_end = static_cast<uint32_t>(offset + payload.size());
+  const auto before = tails.extract(offset);
+  const auto after = heads.extract(its_end);
+  Buffer joined = before ? before.mapped() : Buffer();
+  append(joined, payload);
+  if (after) append(joined, after.mapped());
+  for (uint8_t afi = 1; afi <= 2; ++afi) end_of_rib.at(afi - 1) |= has_end_of_rib(joined, afi);
+  const size_t kept = std::min(joined.size(), kLongestEndOfRibBytes);
+  if (!before) heads[offset] = copy_of(Bytes(joined).first(kept));
+  if (!after) tails[its_end] = copy_of(Bytes(joined).last(kept));
 }
 
 bool ClientWatch::is_current(Sender sender, const tcp::Segment& segment) const {

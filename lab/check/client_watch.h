@@ -4,6 +4,7 @@
 // its resets and silences are seen from outside, as those of every other session are.
 
 #include <array>
+#include <map>
 #include <string_view>
 
 #include "base/time.h"
@@ -41,11 +42,15 @@ class ClientWatch {
     std::optional<tcp::Sequence> first;       // of its bytes
     std::optional<tcp::Sequence> after_open;  // where its first KEEPALIVE begins
     tcp::Sequence end;
-    Buffer tail;                       // the bytes before `end`, in case an End-of-RIB is split
+    // An End-of-RIB may be split between segments, and those may come in any order. So these are the bytes
+    // after and before each edge, by its offset, at which no other segment has been joined yet.
+    std::map<uint32_t, Buffer> heads;
+    std::map<uint32_t, Buffer> tails;
     std::array<bool, 2> end_of_rib{};  // by family
     Time heard_at{};
 
     void add(Time now, const tcp::Segment& segment);
+    void seek_end_of_rib(uint32_t offset, Bytes payload);
     [[nodiscard]] bool has_confirmed() const { return after_open && end > *after_open; }
     [[nodiscard]] bool has_whole_table() const { return end_of_rib[0] && end_of_rib[1]; }
   };

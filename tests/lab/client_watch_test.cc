@@ -101,5 +101,19 @@ TEST_F(ClientWatchTest, SeesAnEndOfRibThatIsSplitBetweenSegments) {
   EXPECT_FALSE(watch.has_got_table());
 }
 
+TEST_F(ClientWatchTest, SeesAnEndOfRibWhoseFirstPartWasLostAndSentAgain) {
+  establish();
+  Buffer messages;
+  for (const Family family : kFamilies) encode_withdrawal(messages, Safi::vpn, family, {});
+  const tcp::Sequence start = next[0];
+  next[0] = start + 20;
+  send(client, tcp::kAck, Bytes(messages).subspan(20));
+  keep_alive(client);
+  EXPECT_FALSE(watch.has_sent_table());
+  next[0] = start;
+  send(client, tcp::kAck, Bytes(messages).first(20));
+  EXPECT_TRUE(watch.has_sent_table());
+}
+
 }  // namespace
 }  // namespace perch::lab
