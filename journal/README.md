@@ -1301,4 +1301,5 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PK1 | [The lab's card gave a busy shard only its equal part of each batch](bug-lab-throttles-a-busy-shard.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
+| SM1 | [The lab missed an End-of-RIB whose two parts came out of order](bug-lab-misses-a-split-end-of-rib.md) | fixed |
 | TK1 | [The lab took a reset's late withdrawal for that of a later change](bug-lab-takes-a-resets-withdrawal-for-a-change.md) | fixed |

@@ -42,6 +42,7 @@ That is an eighth fewer in all. To hold segments for a switch until the beat wou
 
 **A border's gate is still the worst one to overload.** In the second run three busy customers failed over to it, and 2,400 sessions were reset within 9 s. The first guess was the border's own handover, which failed just then, but its epoch never stopped.
 Now a site with 20 I/O nodes for each pair leaves a border's gate to it alone. To count a border as a larger load was considered: with six gates it would empty two during the start, just before the peak.
+In two of four starts of a site with 20, its first 96 customers all got one gate, with their standbys at the borders' gates. They came 80 ms after the site's config, when, it seems, only those three had tested their paths.
 
 **A border was copied at 10 MB/s or less.** The least window of a copy assumed a round trip of 7 ms, and hosts that linger take over 30. It now grows with the linger, to four times its size here.
 
