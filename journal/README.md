@@ -720,6 +720,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LX2b | [If border B is lost again while it renews its offer, the reflectors drop its routes at once](bug-border-lost-while-it-renews.md) | open |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | ME3 | [A gate's move reorders or loses packets if the old gate is over a second behind](bug-old-gate-over-a-second-behind.md) | open |
+| ME4 | [A gate that is cut off between two terms of its own can cost packets after its standby has taken over](bug-gate-cut-off-between-its-terms.md) | open |
 | MV1 | [A swap with a lagging shadow leaves the customer without a new standby](bug-swap-names-a-lagging-shadow.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |

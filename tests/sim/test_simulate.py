@@ -91,3 +91,9 @@ def test_a_stalled_owner_loses_no_packet_where_hosts_forward():
 def test_sessions_that_were_reset_for_minutes_are_not_called_flapping_for_longer_than_that():
     done = simulate("--backbone", "borders", "--ordeal", "chaos", "--first", "1144", "--seeds", "1")
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.known_bug("ME4", "lost packets over")
+def test_a_gate_that_is_cut_off_between_its_terms_costs_no_packet_after_the_takeover():
+    done = simulate("--first", "9390452", "--seeds", "1")
+    assert done.returncode == 0, done.stdout + done.stderr
