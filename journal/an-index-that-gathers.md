@@ -67,8 +67,18 @@ No other function has over 2%. So the site adds no one large cost to the benchma
 | bytes a route, in all hosts | 313, 314, 313 | 343, 339, 334 |
 | verdict | passed all three | the third lost 985,768 packets and reordered 59,428 |
 
-Only the second pair was quiet in both runs. So **the start is about a tenth shorter, and the drain no shorter.** The hosts take 8% more memory, probably by huge pages. No step was measured alone in a site, so whether those earn that is not known.
+Only the second pair was quiet in both runs. So **the start is about a tenth shorter, and the drain no shorter.** The hosts take 8% more memory, probably by huge pages.
 `reflector-reboot` was played once there, with seed 91104, and lost packets for 2.2 s from 18 s on. That is the symptom of KN119b.
+
+Huge pages were then measured alone at f751ef4d, in the same way but cut to 21 s, with the seeds 93101 to 93103. All six runs passed. Of the first pair 8% and 3% were stolen, and of the others next to nothing.
+
+| | without | with |
+| --- | --- | --- |
+| the start, s | 77, 58, 61 | 70, 61, 53 |
+| the drain, s | 6.0, 3.5, 3.3 | 4.9, 3.7, 2.8 |
+| bytes a route | 325, 327, 336 | 341, 341, 342 |
+
+They cost 4% of the memory, and **their gain is within the noise.** They stay for now, as the drain was shorter in two pairs of three. More runs should decide.
 
 **Not tried.** Customers leave a border's hosts only in the start's first half minute, during which the border has under a third of its thread. To place none there at first might gain several seconds more.
 
