@@ -11,6 +11,9 @@ A real gate also drops what has lain in its socket for 0.75 s, so there the lag 
 
 **Considered, not tried.** Both could go on until the old gate has answered. But all the customer's packets would then wait for over a second, and for good if a switch never learns the new gate and the old one never catches up.
 
+Two more ways to reorder packets are [known](bug-lagging-old-gate-reorders-packets.md), and no test shows them: between two circuits while a gate moves, and for an overloaded gate's heaviest senders in standard VXLAN.
+Full sites have also reordered a few packets with no move or overload, which is not traced.
+
 **Until it is fixed.** Drain I/O nodes outside the peak.
 
 **Test.** `tests/sim/stalled_move_test.cc`: `OldGateOverASecondBehind`.
