@@ -122,3 +122,6 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN83 | Waiting packets are lost | [G301](bug-new-gate-lacks-waiting-packets.md) |
 
 `Etcd.APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver` failed once under the sanitizers, on a busy machine, with one beat in its second where it wants two. A beat waits up to 500 ms for etcd, so one slow commit may explain it. That was not confirmed. The test also spent part of that second on a TLS handshake, which a controller's pulse never does, so it now connects first. Its limits are unchanged.
+
+At 1718d08b `test_two_sites_behind_borders_are_patched` and `test_a_site_is_patched_a_rack_at_a_time` failed in one run of all tests, side by side on different cores, as the lab offered 2 to 3% too few packets. They also reordered 680 and 103.
+Their nodes took two to three times the CPU time that the same programs took on an idle machine, where 3a4c58bd took as much as those. So the machine was slow just then, for a reason that was not found. The tests are unchanged.

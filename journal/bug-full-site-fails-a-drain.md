@@ -58,3 +58,4 @@ It was 69% busy on average, yet dropped every packet of that customer for up to 
 At 357559a4 [three fresh seeds passed](where-the-time-goes.md#after-ticks-a-cheaper-border-and-placement-by-cpu) with borders, and three with direct peering, on a quiet machine. It stays open. Those drains moved only a border, both runs that drained customers too lost packets, and so do runs on machines with stolen CPU time.
 
 That second drain is now `full-site-four-hosts`. With cheaper packets it [passed once, with 7% of the CPU time stolen](where-the-time-goes.md#with-customers-drained-too-and-cheaper-packets). It failed six times since, with 3 to 22% stolen, five of them by losing packets at gates that had fallen behind.
+On a quiet machine it then [passed three fresh seeds](where-the-time-goes.md#on-a-quiet-machine). So what is left is a gate that loses part of its core.

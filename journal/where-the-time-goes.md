@@ -104,7 +104,7 @@ A second, at daefe813 with seed 86001 and 4% of the CPU time stolen, moved 367 i
 | 509772a8 | 88103 | 19 | failed | 29,728; 0 | 694 | 4.9 | 175 | 294 |
 | 509772a8 | 88104 | 14, and 2 more by a thread on each core | failed | 994,470; 34 | 1,608 | 10.8 | 172 | 314 |
 
-**It has passed once, and the last builds have not been played on a quiet machine.** The stolen share is of the whole run and all cores, so a gate loses much more in some seconds: with seed 88103 all six were overloaded at once, 16 s after the drain.
+**On these machines it passed once.** The stolen share is of the whole run and all cores, so a gate loses much more in some seconds: with seed 88103 all six were overloaded at once, 16 s after the drain.
 The 71 reordered packets were outside the drain and any overload, and were not traced.
 
 | `full-site-four-hosts` | limit | 509772a8, seed 88103 |
@@ -125,3 +125,32 @@ The 71 reordered packets were outside the drain and any overload, and were not t
 | cores at peak: hosts; I/O nodes | 0.5 | 6.5; 3.9 |
 
 What stands in the way is [what a gate loses once it is beyond its capacity](a-cheaper-gate.md#beyond-its-capacity-a-gate-loses-too-much), and then the kernel's cost for each datagram.
+
+## On a quiet machine
+
+1718d08b and 0.2.1 were run alternately with the fresh seeds 94101 to 94103, on 32 cores of which under 0.4% was stolen. Shares are the range of the three runs.
+
+| | limit | 0.2.1, `full-site` | 1718d08b, `full-site` | 1718d08b, `full-site-four-hosts` |
+| --- | --- | --- | --- | --- |
+| verdict | | failed all three | passed all three | passed all three |
+| **the start**, s | 10 | 138, 110, 109 | 61, 55, 56 | 54, 53, 56 |
+| half of the hosts; 90%; the last, s | | | | 48 to 52; 51 to 54; 51 to 54 |
+| borders' hosts: computing; kernel; waiting for a core; asleep, % | | | | 80 to 83; 9; 4; 4 to 6 |
+| other hosts | | | | 29 to 31; 8; 11 to 13; 49 to 52 |
+| I/O nodes | | | | 26 to 27; 26 to 27; 0; 45 to 47 |
+| **the drain**, s | 0.5 | 32, 17, 29 | 4.1, 2.3, 2.6 | 2.6, 2.5, 2.8 |
+| moves | | 199, 186, 182 | 21, 21, 22 | 191, 200, 199 |
+| half of the seats; 99%; the last, s | | | | 0.3; 0.7 to 1.5; 2.4 to 2.6 |
+| borders' hosts, as above | | | | 51 to 53; 13 to 15; 11 to 20; 16 to 22 |
+| other hosts | | | | 20 to 27; 5 to 7; 11 to 20; 46 to 64 |
+| I/O nodes | | | | 34 to 38; 30 to 37; 0; 28 to 34 |
+| packets lost | | 824,596, 0, 0 | 0 | 0 |
+| reordered | | 10,979, 14, 0 | 0 | 0, 0, 2 |
+| a packet's delay, typical; at 99%, ms | | 0.5; 1.6 to 6.7 | 0.4; 1.5 to 1.9 | 0.4; 1.3 to 1.7 |
+| the worst stall, ms | | 93, 12, 10 | 9, 31, 15 | 11, 11, 12 |
+| a route's delay at 99%, ms | | 524, 164, 221 | 90 | 90 |
+| at worst, ms | | 2,793, 2,763, 2,011 | 272, 656, 137 | 206, 164, 217 |
+| hosts' CPU in 45 s, s | 23 | 699, 669, 653 | 260, 268, 262 | 270, 264, 265 |
+| I/O nodes' | | 235, 221, 210 | 168, 179, 173 | 182, 163, 175 |
+
+The first run of 0.2.1 waited longest for the hypervisor, so its loss is not typical. The start is still the borders' threads, and the drain's last 1.7 s are one border's two copies of 520 MB. Gates are still two thirds busy.
