@@ -4,6 +4,7 @@ project(perch VERSION 0.3.0 LANGUAGES C CXX)
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/precompiled.cmake)
+include(cmake/batches.cmake)
 include(cmake/layers.cmake)
 include(cmake/bpf.cmake)
 

@@ -2,7 +2,7 @@ option(PERCH_TESTS "Build the tests and benchmarks" ON)
 # Finds memory errors and undefined behaviour. Off, as it distorts time and memory (journal/bounding-cost.md),
 # by how much was not measured. Turn it on to chase a crash; scripts/test does so in a build of its own.
 option(PERCH_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
-# Searches for input that breaks a decoder, as in journal/bug-copy-with-long-prefix.md; the gain was not
+# Searches for input that breaks a decoder, as in journal/bugs/copy-with-long-prefix.md; the gain was not
 # measured. Off, as it needs clang and brings the sanitizers. Turn it on, by scripts/fuzz, after you change a
 # decoder.
 option(PERCH_FUZZ "Build the libFuzzer targets (needs clang)" OFF)
@@ -57,4 +57,6 @@ find_program(MOLD mold)
 if(MOLD)
   # Without separate-code, mold 1.10 begins RELRO in an unmapped page if the code ends just short of a page's end.
   add_link_options(-fuse-ld=mold LINKER:-z,separate-code)
+  # Otherwise each file's static initialisers lie among its code, and a process maps all of it as it starts.
+  add_link_options(LINKER:-z,keep-text-section-prefix)
 endif()

@@ -394,6 +394,15 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SessionHistory"}}}}
         default: *error
+  /v1/customers/{name}/show/awaited:
+    parameters: [*name]
+    get:
+      summary: Which of up to 100 `customers` import routes that a border has discarded, and has yet to ask its peers for again
+      x-role: customer
+      parameters: [{name: customers, in: query, description: Names with commas between them, schema: *text}]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Awaited"}}}}
+        default: *error
   /v1/customers/{name}/show/claims:
     parameters: [*name]
     get:
@@ -845,6 +854,12 @@ components:
       required: [incidents]
       properties:
         incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+        longest_pauses:
+          description: >-
+            For how long gates have held a customer's frames in handovers, finished or called off: each pause that no later one
+            has exceeded, the oldest first. A customer that is deleted is named `#ID`.
+          type: array
+          items: {type: object, required: [customer, age_s, pause_s], properties: {customer: *text, age_s: *number, pause_s: *number}}
     Incident:
       type: object
       required: [age_s, unix_ms, duration_s, causes, customers]
@@ -885,6 +900,12 @@ components:
         resets_by_routers: &resets {type: object, additionalProperties: *count, description: "By customer; beyond 50, under `(others)`"}
         resets_by_operators: *resets
         other_resets: *resets
+    Awaited:
+      type: object
+      required: [customers, has_discarded]
+      properties:
+        customers: *names
+        has_discarded: {type: boolean, description: "If not, no customer awaits any"}
     Claims:
       type: object
       required: [claims]
@@ -1382,7 +1403,7 @@ components:
         address: {"type":"string","description":"an IPv4 address"}
         role: {"type":"string","enum":["reflector","site","internet","asbr"]}
         asn: {"type":"integer","format":"int64","minimum":0}
-        targets: {"type":"array","items":{"type":"string","description":"route targets such as 64500:7, 64500:100-199 or 64500:*"}}
+        targets: {"type":"array","items":{"type":"string","description":"a range such as 64500:7, 64500:100-199 or 64500:*"}}
         border: {"type":"string","enum":["a","b"]}
         vpns: {"type":"string","enum":["external","all"]}
         md5_password: {"type":"string"}
@@ -1440,6 +1461,7 @@ components:
         gateways: {"type":"array","items":{"type":"string","description":"an IPv4 address"}}
         mtu: {"type":"integer","format":"int32","minimum":0}
         remote_subnets: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
+        other_sandboxes: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
       required: [vni, switches, subnet, sandbox_addresses]
     CustomerConfig:
       type: object
@@ -1693,6 +1715,7 @@ components:
         shared: {"$ref":"#/components/schemas/SharedConfig"}
         evpn: {"$ref":"#/components/schemas/EvpnConfig"}
         rpki_caches: {"type":"array","items":{"$ref":"#/components/schemas/RpkiCacheConfig"}}
+        own_rds: {"type":"array","items":{"type":"string","description":"a range such as 64500:7, 64500:100-199 or 64500:*"}}
       required: [name, asn, core]
     StaticRouteConfig:
       type: object

@@ -11,6 +11,7 @@ site:
     subnet: 100.64.0.0/16
     sandbox_addresses: 100.64.128.0/17
     gateways: [100.64.0.3, 100.64.0.4]
+    remote_subnets: [10.255.0.0/24]  # where other sites and PEs are
   borders:
     peers: [{address: 10.255.0.1}, {address: 10.255.0.2}]  # your reflectors, for VPNs with offices on other PEs
 

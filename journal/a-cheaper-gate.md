@@ -4,7 +4,7 @@ Topic: packets. A frame in transit goes straight to the tables, and through thei
 
 ## The problem
 
-`full-site-four-hosts` lost packets at gates that were three quarters busy ([KN121](bug-full-site-fails-a-drain.md)). **The question for 32 cores:** where does a gate's time go among 33 hosts and 16 switches, and how much slack is left?
+`full-site-four-hosts` lost packets at gates that were three quarters busy ([KN121](bugs/full-site-fails-a-drain.md)). **The question for 32 cores:** where does a gate's time go among 33 hosts and 16 switches, and how much slack is left?
 
 One gate's share fits four cores: 412 customers, 12,360 sessions, 333,000 packets/s, 1,600 route changes a second, eight hosts and twelve switches. At 3a4c58bd the gate took 0.69 to 0.80 of a core on a busy machine:
 
@@ -90,7 +90,7 @@ Nor did we give the I/O node a second thread: the scenarios give it one core.
 ## Beyond its capacity a gate loses too much
 
 Two of the first three full-size runs lost packets at a gate that had no stall, fell behind for 80 ms, and then stayed overloaded for 1.6 s. Its heaviest customers got nothing through, as queueing their frames took all its time.
-A gate [now catches up in order first](bug-drain-of-a-gate-overloads-the-others.md). With one gate's share, stopped for 60% of the time during 1.6 s, in which it is offered 533,000 packets:
+A gate [now catches up in order first](bugs/drain-of-a-gate-overloads-the-others.md). With one gate's share, stopped for 60% of the time during 1.6 s, in which it is offered 533,000 packets:
 
 | lost, with two seeds, on a machine with a load of up to 96 | |
 | --- | --- |
@@ -99,7 +99,7 @@ A gate [now catches up in order first](bug-drain-of-a-gate-overloads-the-others.
 | 88bf8d86, which catches up in order for 100 ms | 15,000; 387,000 |
 
 So cheaper packets alone made this no better, and perhaps worse. Once it queues, a third of the gate's time goes to queueing frames and taking them out, and most of them have then waited too long.
-**Untried:** queue nothing that goes by its table, and drop what is over a fair rate as it is read, as the kernel does. That should cost little, but absorbs no burst beyond what the socket holds.
+**[Built since](dropping-as-it-is-read.md):** queue nothing that goes by its table, and drop what is over a fair rate as it is read, as the kernel does. That should cost little, but absorbs no burst beyond what the socket holds.
 
 ## Standard VXLAN
 

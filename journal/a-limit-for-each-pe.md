@@ -5,7 +5,7 @@ Topic: routes. A customer with partners gives each other PE the whole of `limits
 ## The problem
 
 With one limit for all partners, somebody had to be chosen when they broke it together. Perch took a PE that had a tenth of the routes and was mostly filtered, or else waited 2 s and closed a session, or else took the largest, and pardoned smaller ones later.
-A bank with 600 routes [paid for a florist's 450](bug-partner-pays-for-a-leak.md).
+A bank with 600 routes [paid for a florist's 450](bugs/partner-pays-for-a-leak.md).
 
 ## Whom to choose
 
@@ -25,5 +25,5 @@ These were argued, not built. The last needs no history, no timer and no thresho
 
 ## Cost
 
-The sum of all partners' routes is bounded only by memory, where [the choice remains](bug-partner-pays-for-memory.md). A PE's paths are counted over all sessions to the backbone, so while one of two is down it may have twice the limit.
+The sum of all partners' routes is bounded only by memory, where [the choice remains](bugs/partner-pays-for-memory.md). A PE's paths are counted over all sessions to the backbone, so while one of two is down it may have twice the limit.
 Release 0.2.1 counts the sum again, and discards a PE of a customer that is over it.

@@ -4,8 +4,8 @@ Topic: failures. TCP answers a lack of progress by trying shorter segments and t
 
 ## The problem
 
-Four bugs had one cause: a session sent the same segment the same way until its hold time ran out. The way was narrow ([PX2](bug-narrow-gateway-stalls-routes.md), [PX7](bug-fragments-to-a-border.md),
-[G614](bug-path-narrows-under-a-session.md)), or its gateway answered ARP and passed no BGP ([PX1](bug-half-dead-gateway-parts-a-vpn.md)).
+Four bugs had one cause: a session sent the same segment the same way until its hold time ran out. The way was narrow ([PX2](bugs/narrow-gateway-stalls-routes.md), [PX7](bugs/fragments-to-a-border.md),
+[G614](bugs/path-narrows-under-a-session.md)), or its gateway answered ARP and passed no BGP ([PX1](bugs/half-dead-gateway-parts-a-vpn.md)).
 
 ## The size
 
@@ -17,7 +17,7 @@ Four bugs had one cause: a session sent the same segment the same way until its 
 | Reassemble fragments. | Journalled buffers that any station can fill, and no help where long frames are dropped |
 | **Search by loss (RFC 4821).** | One class of 70 lines, with no timer |
 
-[CT7](bug-multihop-session-stalls-at-a-narrow-link.md) had rejected the last, since any outage looks like a narrow path. So the fall is made cheap to undo: after one short segment the agreed size is tried again, also in a retransmission.
+[CT7](bugs/multihop-session-stalls-at-a-narrow-link.md) had rejected the last, since any outage looks like a narrow path. So the fall is made cheap to undo: after one short segment the agreed size is tried again, also in a retransmission.
 The fall counts losses of the oldest segment, not timeouts. Short segments that pass behind a hole keep restarting the timer, and anything from the peer clears the count of timeouts.
 
 13 MB in virtual time, with an MSS of 8,960, on the link of `tests/tcp/link.h`:
@@ -47,11 +47,11 @@ The size in use stays in the field that 0.2.1 knows, and the search is advisory.
 | **Try the next at each timeout, and when the peer repeats itself.** | One counter in the connection. Each end mends its own direction. |
 
 The second trigger is needed because an end that only acknowledges has no timer. It also keeps two ends from changing in step for ever.
-A timeout from plain loss may move a session back to the bad gateway. That costs two more timeouts at most, as [a repeat is answered by all](bug-detours-cross-stateful-gateways.md).
+A timeout from plain loss may move a session back to the bad gateway. That costs two more timeouts at most, as [a repeat is answered by all](bugs/detours-cross-stateful-gateways.md).
 
 Data has no acknowledgements. The gate's echoes notice within a second that a gateway has stopped forwarding, but they also go missing if only UDP 3785 is dropped. So they remain a hint, and the sandbox decides by a probe of its own.
 That probe is plain ICMP, since a gate of 0.2.1 would count a tunnelled one as a drop. A gateway that drops only UDP 6635 is therefore not found.
 
 ## What it costs
 
-In a site with several gateways, each sandbox sends each of them one more packet every 9 s. [The status names](bug-status-names-no-half-dead-gateway.md) a gateway that has been gone around.
+In a site with several gateways, each sandbox sends each of them one more packet every 9 s. [The status names](bugs/status-names-no-half-dead-gateway.md) a gateway that has been gone around.

@@ -45,7 +45,7 @@ A stream was read once in a round, 64 kB at most, and written 256 kB at a time. 
 | --- | --- | --- | --- | --- |
 | 91001 | 26% | 94 | 44 | failed: 15% of the packets were lost, from before the drain on |
 | 91002 | 2% | 61 | 5.2, for 352 seats | failed on lost packets, from before the drain on, and a route took 2.6 s |
-| 91003, as [`borders-lost`](bug-both-borders-lost-overloads-the-hosts.md) and without `perf` | not noted | 54 | | |
+| 91003, as [`borders-lost`](bugs/both-borders-lost-overloads-the-hosts.md) and without `perf` | not noted | 54 | | |
 
 **Where the rest of a route goes.** Of a border's thread in the start of the first run: the border 42%, half of it the index; the kernel 17%, of which waking others and fresh pages are a fifth each; MD5, TLS and the allocator 9%; copying bytes 6%; BGP's parsing 7%; other customers 4%.
 No other function has over 2%. So the site adds no one large cost to the benchmark's.
@@ -57,7 +57,7 @@ No other function has over 2%. So the site adds no one large cost to the benchma
 
 ## Before and after
 
-`full-site-four-hosts`, cut to 23 s, alternately on one machine of 32 cores, with the fresh seeds 91101 to 91103. The two commits differ by this entry's changes, [VD1's fix](bug-busy-border-gets-no-shadow.md) and the roll call.
+`full-site-four-hosts`, cut to 23 s, alternately on one machine of 32 cores, with the fresh seeds 91101 to 91103. The two commits differ by this entry's changes, [VD1's fix](bugs/busy-border-gets-no-shadow.md) and the roll call.
 
 | | 92772749 | 89e87c4b |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 Topic: controllers. A reader of "protected" or "safe" waits for reports that are newer than its question.
 
 **The problem.** An owner gives up a slow shadow by itself, and tells the leader afterwards. The leader answered from reports up to 0.9 s old
-([Z27](bug-protection-is-lost-before-the-leader-hears.md)). For the same reason a site was `healthy`, and a drain `done`, just after the crash of a host that they rested on.
+([Z27](bugs/protection-is-lost-before-the-leader-hears.md)). For the same reason a site was `healthy`, and a drain `done`, just after the crash of a host that they rested on.
 
 **Options.** The bug had been given up, because the owner may not wait for the leader. But the reader may, as in etcd's ReadIndex. Reports already echo the
 time of the leader's last Lead, so no clocks are compared.

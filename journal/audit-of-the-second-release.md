@@ -32,7 +32,7 @@ sometimes too late for an episode, which fails a tour for `substance`.
 | c0158eb | `borders` | 79783 | **Failed:** a live route was withdrawn five times, and lost packets for 67 ms (1). Five episodes were left out, as the audit's gateways had no route to three customers, for whom the borders waited 75 s. |
 | c0158eb | `store` | 53782 | **Failed** for three `false_state`, two of them by the audit's mistake (4). |
 | c0158eb | `borders` | 89017 | Failed for two episodes that were left out while B recovered (2). |
-| c0158eb | `twice` | 52738 | **Failed** in its last episode: a customer and a border were down for 19 s. That is [a known limit](bug-owner-standby-and-controllers-lost.md), which the audit does not excuse. |
+| c0158eb | `twice` | 52738 | **Failed** in its last episode: a customer and a border were down for 19 s. That is [a known limit](bugs/owner-standby-and-controllers-lost.md), which the audit does not excuse. |
 | c0158eb | `around` | 7405 | Failed: one episode was left out, and only one machine played another, which gave two `false_protection`. |
 | c0158eb | `racks` | 28840 | Failed: one episode was left out, and the audit did not start the patch. |
 | c0158eb | `tables` | 81121 | Failed for four resets, by the audit's mistake (5). |
@@ -43,9 +43,9 @@ sometimes too late for an episode, which fails a tour for `substance`.
 
 1. **Sandboxes drop a restarted border's routes at once while the other border is up,** though the manual said that they keep them for 115 s. Only A had
    the far PE's routes, which the manual advises against. Both now have them. That is lighter for Perch here, and stricter where one border is lost for long.
-2. **B's renewal of its own sessions was logged as the path's fault,** "connection timed out" ([G550](bug-renewed-session-is-blamed-on-the-path.md)). B had also waited its whole 75 s, it seems for a customer that
+2. **B's renewal of its own sessions was logged as the path's fault,** "connection timed out" ([G550](bugs/renewed-session-is-blamed-on-the-path.md)). B had also waited its whole 75 s, it seems for a customer that
    was deleted during its outage. That is within the promise. A recovering border no longer holds up an episode, or prolongs an excuse.
-3. **`perch patch` stopped when a customer was deleted under it** ([G551](bug-deleted-customer-stops-a-patch.md)). Fixed in 2b04fff.
+3. **`perch patch` stopped when a customer was deleted under it** ([G551](bugs/deleted-customer-stops-a-patch.md)). Fixed in 2b04fff.
 4. A customer that was shown with no session of none counted as shown with all its sessions. The doctored records still fail.
    **The third stands:** after a restore, a customer whose owner was cut off from its gate was shown as `down`, but with all four sessions, 18 s after a border had closed one. It has no test.
 5. A cut between owner and shadow and the owner's crash counted as one failure, though the API had called the customer unprotected between them.
@@ -70,7 +70,7 @@ All at 59a8e24, with borders. The half hour had six cores to itself. Its seed wa
 
 | at | violations | cause |
 | --- | --- | --- |
-| 689 s | A customer lost packets for 2.2 s, and both its routers' sessions, whose hold time is 3 s. | A partition parted its gate and shadow from its owner and standby, and the two running controllers from each other. That is [the known limit](bug-owner-standby-and-controllers-lost.md). The cut-off leader also logged a repair that it cannot have committed; that was not examined. |
+| 689 s | A customer lost packets for 2.2 s, and both its routers' sessions, whose hold time is 3 s. | A partition parted its gate and shadow from its owner and standby, and the two running controllers from each other. That is [the known limit](bugs/owner-standby-and-controllers-lost.md). The cut-off leader also logged a repair that it cannot have committed; that was not examined. |
 | 250 s | The deleted guest "came back" to both routers. | Probably the audit's mistake. It was deleted 14 ms after a restart, and sent its Cease before the sessions were up, so the routers' first KEEPALIVE would have come after it. The capture was not read. |
 | 1,148 s | Three drains failed "with no fault". | The audit's mistake. All controllers were down. Their machines then lost power, so none noted when that fault ended, and it counted for no time. |
 

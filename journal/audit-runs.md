@@ -104,9 +104,9 @@ just after a narrow path had been mended, a drain that rightly waited while ever
 One report at d166386 was the audit's own mistake: FRR kept a deleted customer's routes during the delay of updates with which it starts. The audit now waits that out.
 Two at e8850d6 were its own too: when heavy loss ceased to excuse a reset, a light loss had by mistake ceased to excuse the packets that it drops.
 
-At 880075b `--tour store --seed 41` found a new bug: [a restore forgot what was held for deleted customers](bug-restore-forgets-holds.md).
+At 880075b `--tour store --seed 41` found a new bug: [a restore forgot what was held for deleted customers](bugs/restore-forgets-holds.md).
 
-With `twice`, the narrower excuses and the probes it found seven more from eff0256 on: B15 to B21. [The journal](README.md#bugs) has each.
+With `twice`, the narrower excuses and the probes it found seven more from eff0256 on: B15 to B21. [The journal](bugs/README.md) has each.
 
 ## Runs
 
@@ -138,8 +138,8 @@ In seed 94202 a customer lost its owner and its standby with no controller up, a
 | --- | --- |
 | `twice`, `heavy`, `store` and `around` (seeds 93112 and 93114 to 93116) | No violation. `twice` excused an outage that was Q2. |
 | `lasting` (93113) | three of `ownerless`: Q2 |
-| `brief` (93117) | one of `rebuilding`: T14 or T16. A reset that it excused became [H26](bug-new-term-waits-afresh-for-a-silent-shadow.md). |
-| `routers_never_return` (93118) | It miscarried, killing 5 nodes of 11 ([C16](bug-audit-plays-half-a-blackout.md)), and so showed C1. |
+| `brief` (93117) | one of `rebuilding`: T14 or T16. A reset that it excused became [H26](bugs/new-term-waits-afresh-for-a-silent-shadow.md). |
+| `routers_never_return` (93118) | It miscarried, killing 5 nodes of 11 ([C16](bugs/audit-plays-half-a-blackout.md)), and so showed C1. |
 | the probes | 32 of 33 passed; that of P128 lost its race. |
 
 Three runs with the lab's load (93101, 93106 and 93109) were invalid, as their nodes were starved, and one (93102) was aborted.
@@ -168,12 +168,12 @@ its owner together, and was down for 20 s, until they returned. The record has t
 | at | violation | cause |
 | --- | --- | --- |
 | 1,450 s | `rebuilding`: 1.5 s lost with both hosts | Perch's. For 0.27 s there was no host (T16). Then each flow came back only with its peer's UPDATE (T14). |
-| 1,603 s | `drain_failed`: no other I/O node could be a standby | The audit's ([C9](bug-audit-convicts-a-drain-after-a-loss.md)). The only one left had lost packets until 10 s before, and its links were still graded so. |
-| from 2,327 s | `withdrawal`: 30 s into `routers_never_return`, the reflectors lost two customers' routes | The audit's ([C8](bug-audit-convicts-a-partial-blackout.md)). They had neither hosts nor a leader, and the 30 s that [a replacement offers](second-loss.md) ran out. |
+| 1,603 s | `drain_failed`: no other I/O node could be a standby | The audit's ([C9](bugs/audit-convicts-a-drain-after-a-loss.md)). The only one left had lost packets until 10 s before, and its links were still graded so. |
+| from 2,327 s | `withdrawal`: 30 s into `routers_never_return`, the reflectors lost two customers' routes | The audit's ([C8](bugs/audit-convicts-a-partial-blackout.md)). They had neither hosts nor a leader, and the 30 s that [a replacement offers](second-loss.md) ran out. |
 | 2,360 s | `false_state`: two customers were shown as serving in an outage | The audit's (C8). Both ran on, and lacked only their routers, as was shown. |
 | 2,434 s | `unexplained_update`: the second of those announced its routes again as its routers returned | The audit's (C8). It had withdrawn them when it lost its routers. |
 
-The last three are of one episode, which should kill all eleven nodes, and by the record missed an I/O node and a host. Most likely they were late, and stayed out ([C16](bug-audit-plays-half-a-blackout.md)). With the fixes of C8 and C9 the same record has only the first violation. No row rests on this run.
+The last three are of one episode, which should kill all eleven nodes, and by the record missed an I/O node and a host. Most likely they were late, and stayed out ([C16](bugs/audit-plays-half-a-blackout.md)). With the fixes of C8 and C9 the same record has only the first violation. No row rests on this run.
 
 **What the excuses hid.** The second checker read all these records. It found no stale read, no packet that came twice or strayed, and no route that came back after its withdrawal. Of what the hour excused, only a little was looked at. Among what the tours excused:
 
@@ -329,7 +329,7 @@ Hosts and I/O nodes were given real-time priority, in place of cores of their ow
 The rest of `long`, and with it five controllers, was not played.
 
 **The audit's mistake.** With every host dead, no capture shows a session's end. So `withdrawal` convicted the peers' timers for removing the routes,
-which they must. [That is mended](bug-audit-convicts-the-peers-timers.md), and both records have been judged again.
+which they must. [That is mended](bugs/audit-convicts-the-peers-timers.md), and both records have been judged again.
 
 **What the excuses hid.** A second checker, with no excuses, read the judged records through the same parser. It found no stale read, no packet that came twice or strayed, and no route
 that came back after its withdrawal. Of the losses that the audit had excused, these were bugs:

@@ -5,8 +5,8 @@ Topic: packets. A BFD session runs at the gate while it is Up, under the gate's 
 ## The problem
 
 Each exchange woke the gate twice, the owner twice and the shadow once, and was journalled: about 100 µs, against 19 in FRR's bfdd. So [a large site](large-site.md) never settled.
-And since only the owner spoke, BFD's time bounded every handover and promotion. A stall of all hosts reset sessions ([PF4](bug-common-stall-resets-bfd-sessions.md)), a starved owner had to be replaced ([Z62](bug-lone-starved-node-is-replaced.md)),
-a customer that crashed its host could not be made to wait ([M9](bug-crashes-reset-innocents.md)), and fast BFD could block a drain.
+And since only the owner spoke, BFD's time bounded every handover and promotion. A stall of all hosts reset sessions ([PF4](bugs/common-stall-resets-bfd-sessions.md)), a starved owner had to be replaced ([Z62](bugs/lone-starved-node-is-replaced.md)),
+a customer that crashed its host could not be made to wait ([M9](bugs/crashes-reset-innocents.md)), and fast BFD could block a drain.
 
 ## The design
 
@@ -46,7 +46,7 @@ A customer's packets leave together on the node's beat, and by one source port, 
 ## The kernel answers while the thread is late
 
 The kernel has no timer, but the peer's packet is one. To send every packet so, as xdp-bfd does, would lose ours with each of the peer's, so the kernel answers only when the thread is a quarter of an interval late.
-With the thread kept from its core for 0.7 s, BIRD and FRR at 3 x 100 ms saw only Up, and no term changed. Without it, the customer failed over. That narrows [G413b](bug-deputy-stops-for-the-fastest-bfd.md).
+With the thread kept from its core for 0.7 s, BIRD and FRR at 3 x 100 ms saw only Up, and no term changed. Without it, the customer failed over. That narrows [G413b](bugs/deputy-stops-for-the-fastest-bfd.md).
 Hosts need no new word for it: they wait for a starved gate while the leases that they grant still run, and the deputy stops asking in time if any session needs the thread.
 
 ## Wrong guesses
@@ -62,7 +62,7 @@ Independent tests with BIRD found them all.
 
 - A disabled next hop stays so until an owner is back. So with no host, a cut of over 3 s from a switch costs the routes by its routers that have BFD.
 - A router that dies together with both hosts keeps its BGP last routes until the replacement gives it up, as before.
-- [KN77b](bug-standby-lacks-a-new-circuit.md) is a matter of config, and is untouched.
+- [KN77b](bugs/standby-lacks-a-new-circuit.md) is a matter of config, and is untouched.
 
 ## What went
 
@@ -82,6 +82,6 @@ It was played once, with seed 83101 and a tenth of its packets, to which the lab
 | racks patched by then | **2 of 5** |
 | after that | **38,814 resets,** and it had not recovered in three minutes |
 
-The patch was slow because of [LS1](bug-slow-table-restarts-a-gates-move.md), which has been fixed since. So the rack was killed while another was being drained and a third had only just returned.
+The patch was slow because of [LS1](bugs/slow-table-restarts-a-gates-move.md), which has been fixed since. So the rack was killed while another was being drained and a third had only just returned.
 Two gates then dropped 40,000 to 150,000 datagrams a second, and one began to move tables out of its full kernel memory. BGP's hold timers ran out after 7 s, and BFD held for 20. Which overload came first was not traced.
 So the second and third questions are still open.

@@ -75,7 +75,7 @@ the site's imports before any sandbox has called, which removed a stage of the r
 A reflector that is not Perch's knows only one End-of-RIB for a family, and a border that has restarted empty cannot name the routes that have died. So there, and only for routes
 that died during the outage, the wait of up to 75 s remains. It could be shortened only by withdrawing the absent customer's live routes.
 
-**A restarted far sandbox's old routes could stay for 115 s after all reflectors were lost.** A sandbox has [a rule for that](bug-last-reflector-in-a-recovery.md), which never fired as its border was alive.
+**A restarted far sandbox's old routes could stay for 115 s after all reflectors were lost.** A sandbox has [a rule for that](bugs/last-reflector-in-a-recovery.md), which never fired as its border was alive.
 To fire it on the border's one flag would have cut off any PE that had restarted, whichever peer was lost. So a border now names the PEs whose routes it has from a lost reflector.
 
 ## The simulator

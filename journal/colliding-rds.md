@@ -26,6 +26,7 @@ through moves, until the sandbox starts with no copy.
 
 **What is left.** The reflector must send the stranger's route. It does if it filters nothing, or if the target was
 copied along with the RD. The config that Perch prints for BIRD passes each sandbox the routes of its own RD. Those for FRR
-and GoBGP [do so by a community](bug-shared-rd-hides-routes-at-frr-and-gobgp.md), which another vendor's PE does not add.
+and GoBGP [do so by a community](bugs/shared-rd-hides-routes-at-frr-and-gobgp.md), which another vendor's PE does not add.
+No design can see every collision, so a hand-written RD [must since be in `site.own_rds`](bugs/other-pe-with-the-same-rd.md), unless it holds the sandbox's address.
 
 **Cost.** One comparison for each discarded UPDATE; at a collision, the customer's own routes are sent once more.

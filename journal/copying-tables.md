@@ -97,4 +97,4 @@ One run of `hostile-customers.yaml` in three missed its drain time. Two copies s
 UPDATEs a second kept both busy: 437 MB each for a table of 54 MB, for 23 s, until the flood ended. Putting chunks first
 does nothing while they wait for the pacer. Chunks that pay off changes are now outside the source's pace, and attributes
 count four times, not twice. The same seed then copied 82 MB in all and drained in 1.2 s. The receiver's 40 MB/s still
-applies, so a customer that can churn over about 10 MB/s of attributes could hold up a drain of its own host, [until it was braked](bug-churn-holds-up-drain.md).
+applies, so a customer that can churn over about 10 MB/s of attributes could hold up a drain of its own host, [until it was braked](bugs/churn-holds-up-drain.md).

@@ -4,11 +4,11 @@ Topic: packets. A gate copies its counters to its standby every 0.4 s, and shows
 
 ## The problem
 
-Billed packets cannot be replaced. [A gate's loss](bug-lost-gate-loses-seconds-of-billing.md) cost up to 5 s of them, and all since the last reading if no leader heard it.
-[A change of config](bug-config-change-loses-billed-packets.md) cost up to a scrape's interval.
+Billed packets cannot be replaced. [A gate's loss](bugs/lost-gate-loses-seconds-of-billing.md) cost up to 5 s of them, and all since the last reading if no leader heard it.
+[A change of config](bugs/config-change-loses-billed-packets.md) cost up to a scrape's interval.
 
 The hard part is that Prometheus takes a counter that falls for one that has started again, and bills its whole value once more.
-So a successor must never go on from less than a client has seen. [That had ruled the standby out](bug-gates-crash-loses-billed-bytes.md) before.
+So a successor must never go on from less than a client has seen. [That had ruled the standby out](bugs/gates-crash-loses-billed-bytes.md) before.
 
 ## Who keeps the copy
 
@@ -19,7 +19,8 @@ So a successor must never go on from less than a client has seen. [That had rule
 | Readings come from the last acknowledged copy | Not built. `perch show circuits` would lag by 0.4 s, and freeze while a standby is cut off. |
 | **A reading sends a copy, and waits for its acknowledgement** | Chosen. A page of a scrape takes one more round trip. |
 
-A standby that is cut off can stay in its term for good, if there is no other. So the promise to wait is a lease; `io/counting/counter_copy.h` has its three rules.
+A standby that is cut off can stay in its term for good, if there is no other. So the promise to wait is a lease; `io/counting/counter_copy.h` has its rules.
+Once it has run out, [the leader stores what it shows](bugs/unheard-gate-and-leader-lose-the-counts.md).
 The copy, a former gate's final counts and the leader's last reading are all lower bounds of the same counters. The successor takes the highest, and adds only counts of terms that none of them covers.
 
 The leader's reading every 5 s stays. It is all that is left when gate and standby go together.

@@ -4,8 +4,8 @@ Topic: packets. The gate keeps the counters of `perch show circuits`, and the le
 
 ## The problem
 
-Sandboxes counted, and sent their counts to the shadow every 5 s. So [a crash took bytes off a counter](bug-counters-go-backwards.md)
-that is used for billing, and [a stand-in's packets were missed](bug-stand-in-is-not-counted.md).
+Sandboxes counted, and sent their counts to the shadow every 5 s. So [a crash took bytes off a counter](bugs/counters-go-backwards.md)
+that is used for billing, and [a stand-in's packets were missed](bugs/stand-in-is-not-counted.md).
 
 ## Where to count
 

@@ -12,7 +12,7 @@ With 27 nodes each asked once in 1.35 s, and a border's BFD at 3 x 100 ms allows
 | | |
 | --- | --- |
 | Only the borders' gates probe fast. | That saves the borders' BFD. The other 25 gates' customers would still lose 1.5 s of traffic. |
-| Traffic as evidence: probe when the frames from a switch stop. | It says nothing of the way out, and what the kernel forwards never reaches the process. It is used only for the opposite purpose, [to excuse a node that is behind](bug-busy-node-loses-its-switches.md). |
+| Traffic as evidence: probe when the frames from a switch stop. | It says nothing of the way out, and what the kernel forwards never reaches the process. It is used only for the opposite purpose, [to excuse a node that is behind](bugs/busy-node-loses-its-switches.md). |
 | BFD with the gateway, or a management VNI (RFC 8971) | Each needs an address for every I/O node, and config on equipment that now needs none. |
 | An echo to an address of the node's own | The leader would hand out addresses, and nodes would answer ARP for them. |
 | **An echo from and to the address of a sandbox whose gate the node is** | Gateways must already route back onto the core circuit. A node that is nobody's gate has no address, and no hurry either. |

@@ -4,8 +4,8 @@ Topic: routes. An echo is known at import, by our AS or by the sandbox's own mar
 
 ## The problem
 
-FRR sends a route back to the neighbour that it came from. Perch took such echoes for routes like any other: they [counted toward `max_prefix`](bug-own-routes-trip-the-prefix-limit.md), and with `allowas_in` they
-beat their own original once that was a last resort, [at its PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) or [at another](bug-old-echo-beats-a-silent-route.md).
+FRR sends a route back to the neighbour that it came from. Perch took such echoes for routes like any other: they [counted toward `max_prefix`](bugs/own-routes-trip-the-prefix-limit.md), and with `allowas_in` they
+beat their own original once that was a last resort, [at its PE](bugs/echo-beats-a-silent-router-at-its-own-pe.md) or [at another](bugs/old-echo-beats-a-silent-route.md).
 
 ## Which routes are echoes
 

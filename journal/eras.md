@@ -62,7 +62,7 @@ Eight of that file's nine tests fail without this change; the ninth is of rollba
 ## Limits
 
 - An I/O node that neither etcd, the backup nor any node that is heard names cannot be waited for. So
-  [every node keeps their roster](bug-restore-misses-a-new-gate.md).
+  [every node keeps their roster](bugs/restore-misses-a-new-gate.md).
 - Epochs have 32 bits, which gives 428 eras of five million terms for each customer. Customer ids skip only 10,000 past the
   highest that etcd or any reporting node knows.
 - A customer that returns to older config does so although an owner had acted on newer. Promise 1 is for a minority of disks.

@@ -37,7 +37,7 @@ These were argued; only the last was built.
 
 ## The rules
 
-1. **A member that runs is left alone,** unless [a controller is revoked](bug-revoked-controller.md).
+1. **A member that runs is left alone,** unless [a controller is revoked](bugs/revoked-controller.md).
 2. **A good disk resumes.** If the others have a quorum, the controller first commits an empty entry through them. Every
    earlier write is then on a majority without this disk, so even an old disk that nobody has exposed can lose nothing.
    If etcd ends by itself on that disk before it has voted, the disk counts as unreadable.
@@ -51,15 +51,15 @@ These were argued; only the last was built.
    quorum as large as a majority of the configured controllers.
 5. **A cluster is founded only when every controller answers and none has ever known one.** The first by name starts a
    cluster of one, and the others join by rule 4. The store is closed until the quorum is a majority of the controllers. A sole survivor is
-   the same case, but [takes a snapshot first](bug-sole-survivor.md). If only a bare majority join,
-   [placeholders](bug-three-of-five-after-a-survivor.md) raise the quorum to that size.
+   the same case, but [takes a snapshot first](bugs/sole-survivor.md). If only a bare majority join,
+   [placeholders](bugs/three-of-five-after-a-survivor.md) raise the quorum to that size.
 
 **Why rule 4 needs no lock.** Take the last look that allowed a removal. It saw enough voters that were not retired. Each
 of those can be removed only after it has been retired and somebody has looked again, and there has been no later look.
 So they are all still voters, however late the earlier removals arrive. Each controller runs one member, so a quorum is
 that many distinct controllers.
 
-Rule 4 holds within one cluster. [A disk of another](bug-blank-cluster-erases-good-disks.md) waits for the operator.
+Rule 4 holds within one cluster. [A disk of another](bugs/blank-cluster-erases-good-disks.md) waits for the operator.
 
 With one disk lost of three or five, the old voter goes at once: two of two, or three of four, is still a majority. With
 two of five, the second stays until the first learner has been promoted. An even number of controllers always promotes
@@ -83,7 +83,7 @@ so an old machine that is switched on again cannot take it back.
 - **An old disk that no witness can expose, while the others have no quorum.** That is a copy from the last second or so
   before the fault, or one whose only witnesses were cut off since before it was taken, or have old disks themselves. It
   can then lose a write whose other copies are all on controllers that are down or lose the election. No design can tell
-  this from a disk that never had the write, short of waiting for every controller. [The longest log has since been made to win.](bug-unexposed-old-disk.md)
+  this from a disk that never had the write, short of waiting for every controller. [The longest log has since been made to win.](bugs/unexposed-old-disk.md)
 - A machine rolled back with its memory, so that nothing restarts; a disk that lies about `fsync`.
 - A majority of disks lost. That needs an operator, and [a new era](eras.md).
 - With two of five disks lost, there are six voters for a moment after the first promotion. If that controller dies just

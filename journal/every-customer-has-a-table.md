@@ -4,8 +4,8 @@ Topic: failures. A table that outgrows the kernel's block goes on in user space,
 
 ## The problem
 
-Reserves, stand-ins and parking were each kept for one reason: a gate may have no table. They still left three holes, [G310](bug-hosts-lost-without-a-table.md),
-[KN78](bug-static-route-waits-for-bfd.md) and [ZC3](bug-no-table-no-bfd-grace.md). A table takes 7.5 bytes a route, so it is cheaper to remove that reason.
+Reserves, stand-ins and parking were each kept for one reason: a gate may have no table. They still left three holes, [G310](bugs/hosts-lost-without-a-table.md),
+[KN78](bugs/static-route-waits-for-bfd.md) and [ZC3](bugs/no-table-no-bfd-grace.md). A table takes 7.5 bytes a route, so it is cheaper to remove that reason.
 
 ## Under `forwarding: host`
 
@@ -21,7 +21,7 @@ During a handover it keeps to the path that it had, so frames are still held for
 | **Go on behind the block** | Records name each other by offset, so anonymous memory behind the kernel's block serves as it is. The customer leaves the kernel before its first such record is written, and no entry is lost. |
 
 The part that stays in the block is of no use there, and each such table would keep half of what was free. So once it is complete, and its owner is heard and has no last routes
-to sweep, it is sent again, wholly into user space, and swapped in. It returns in the same way when three times its size, and a quarter of the block, are free. At first it was [dropped beforehand](bug-reloading-table-has-no-last-routes.md).
+to sweep, it is sent again, wholly into user space, and swapped in. It returns in the same way when three times its size, and a quarter of the block, are free. At first it was [dropped beforehand](bugs/reloading-table-has-no-last-routes.md).
 
 ## What is left
 

@@ -57,10 +57,10 @@ Two had hundreds of resets, and packets that left by routes which had been withd
 
 ## What was mended
 
-- In Perch: [an overloaded gate sends from one port](one-port-in-an-overload.md), and [a border reads a backlogged client out of turn](bug-slow-border-silences-a-client.md).
-- The lab is stricter about [undelivered changes](bug-lab-excuses-undelivered-changes.md).
-- The lab was wrong about borders in four ways, and each fix asks less of them than before: [arrivals](bug-lab-changes-a-route-that-is-still-arriving.md), [memory](bug-lab-ignores-memory-for-borders.md),
-  [a border's window](bug-lab-misses-a-borders-window.md) and [a sandbox's](bug-lab-takes-a-closed-window-for-a-reset.md). Somebody other than their author reviewed them.
+- In Perch: [an overloaded gate sends from one port](one-port-in-an-overload.md), and [a border reads a backlogged client out of turn](bugs/slow-border-silences-a-client.md).
+- The lab is stricter about [undelivered changes](bugs/lab-excuses-undelivered-changes.md).
+- The lab was wrong about borders in four ways, and each fix asks less of them than before: [arrivals](bugs/lab-changes-a-route-that-is-still-arriving.md), [memory](bugs/lab-ignores-memory-for-borders.md),
+  [a border's window](bugs/lab-misses-a-borders-window.md) and [a sandbox's](bugs/lab-takes-a-closed-window-for-a-reset.md). Somebody other than their author reviewed them.
 
 ## What still fails
 

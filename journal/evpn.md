@@ -51,7 +51,7 @@ A first version held the routes with IP addresses back for 700 ms, lest they del
 
 RFC 7432 has a VTEP add one to the highest sequence that it has heard. A stale gate that wakes would do just that, and win. The
 epoch of the term in which a node became the gate needs no hearing, and is ordered by the fence. By that alone a gate could not
-outbid a leaf that has learned the sandbox's address from a loop, so [an offset was added later](bug-evpn-conflict-outlasts-the-move.md).
+outbid a leaf that has learned the sandbox's address from a loop, so [an offset was added later](bugs/evpn-conflict-outlasts-the-move.md).
 
 Zebra's refusal has one more consequence. A new customer starts at epoch 2, and may have a deleted one's MAC. If a leaf takes the
 withdrawal and the new route in one run, it sees a falling sequence. So a new customer's address is announced 2 s late, and flooded
@@ -66,7 +66,7 @@ meanwhile. That does not cover a route of the deleted customer that lingers from
 | a small state machine of its own | A second copy of RFC 4271's. |
 | **`bgp::Session`, spliced to a kernel socket** | The session has Perch's own TCP built in. `TcpSplice` accepts that connection in memory and copies the bytes, in 80 lines. |
 
-Nodes only connect, so they need no privileged port. At first they kept no table of the fabric's routes, which at a full site are some 300,000. [That was a mistake](bug-evpn-old-route-draws-packets-back.md).
+Nodes only connect, so they need no privileged port. At first they kept no table of the fabric's routes, which at a full site are some 300,000. [That was a mistake](bugs/evpn-old-route-draws-packets-back.md).
 
 ## What else had to change
 

@@ -3,7 +3,7 @@
 Topic: security. The token of `perch init` opens a new site. Its revocation is noted beside the file that names it, and a site with no working admin token mints one.
 
 **Problem.** `perch init` puts the hash of the first admin token into each controller's `node.yaml`. Its revocation lived in etcd and in
-the memory of hosts and I/O nodes. With the disks lost and those nodes restarted, [it worked again](bug-revoked-token-with-nothing-left-running.md).
+the memory of hosts and I/O nodes. With the disks lost and those nodes restarted, [it worked again](bugs/revoked-token-with-nothing-left-running.md).
 
 **What no design can do.** Put every machine back to the files that `perch init` wrote, and send the first token. The site has the state and
 the input of a first start, so it must answer as it did then. Either that token never opens a new site by itself, or it opens this one. Our earlier

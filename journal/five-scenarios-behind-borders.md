@@ -14,7 +14,7 @@ Real runs were made once each, unpinned, on 32 cores at a load of 140 to 220. Th
 
 ## Packets that followed a withdrawn route
 
-The lab gave that verdict wrongly when a sandbox behind borders was slow: [G352](bug-lab-convicts-a-slow-sandbox-behind-borders.md).
+The lab gave that verdict wrongly when a sandbox behind borders was slow: [G352](bugs/lab-convicts-a-slow-sandbox-behind-borders.md).
 
 ## The 237 resets of `partition`
 

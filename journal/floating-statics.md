@@ -8,7 +8,7 @@ A review found that a customer without BGP could not have a backup: a static rou
 
 Within BGP, Perch compares eBGP and iBGP paths by their attributes, so a distance cannot be one more step among those: three paths could beat each other in a circle.
 BGP therefore chooses first, and its best path competes with the static routes at 20 or 200, the numbers that engineers know.
-That only its best path competes [proved wrong](bug-floating-routes-flap-or-never-yield.md).
+That only its best path competes [proved wrong](bugs/floating-routes-flap-or-never-yield.md).
 
 That alone fails between PEs in two ways.
 
@@ -29,6 +29,6 @@ Filtering such routes during recovery would race with End-of-RIB. So they are on
 | is used until the session has been up and has failed | No timer. But after such a crash, a next hop that answers ARP and forwards nothing would be used for ever. |
 | **is used for 5 s** | That covers ARP and a handshake at one packet a second, with one loss. |
 
-After a crash those 5 s proved wrong ([G430](bug-failed-static-route-returns-after-a-crash.md)), so the route is then relearned instead.
+After a crash those 5 s proved wrong ([G430](bugs/failed-static-route-returns-after-a-crash.md)), so the route is then relearned instead.
 
 The verdict is on the route, not on its next hop. Otherwise `bfd` on one static route would affect a BGP session with the same router, which has not asked for it.

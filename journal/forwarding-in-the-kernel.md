@@ -39,7 +39,7 @@ The text passed this machine's Linux 7.3 at the first try, in 4,900 steps. That 
 | unbounded access, with 512 MB only | No pointer may have a variable part of 2^29. 7.3 counts constants into that part too. | No variable index on a record, and a clamp after the mask. Two cheaper cures each held only until clang formed another pointer. |
 | 8,193 jumps | an ACL's 1,024 rules in one function | 32 rules in a call |
 
-6.1 then took both programs, in 424,000 steps, but [6.12 did not](bug-newer-kernels-refuse-the-gate.md). CI has neither kernel, so run `scripts/other-kernels` after a change.
+6.1 then took both programs, in 424,000 steps, but [6.12 did not](bugs/newer-kernels-refuse-the-gate.md). CI has neither kernel, so run `scripts/other-kernels` after a change.
 
 ## Checksums that are not there yet
 

@@ -8,7 +8,7 @@ Five mechanisms served packets that go by a host: [shortcuts](shortcuts.md), [he
 [Each was kept](parking-stays.md) because a gate might have no table. [Now each has one](every-customer-has-a-table.md), and every change to hosts still had to keep them right.
 
 What is left: the gate sends the whole frame, and fences the answer. It keeps data frames back during a handover, and while it doubts the owner. A host still answers
-the heads of a gate of 0.2.1 (`host/head_answerer.h`), and ignores its calls to stand in: once promoted, it [asks for those frames again](bug-earlier-gate-loses-packets-at-a-promotion.md).
+the heads of a gate of 0.2.1 (`host/head_answerer.h`), and ignores its calls to stand in: once promoted, it [asks for those frames again](bugs/earlier-gate-loses-packets-at-a-promotion.md).
 
 ## What it costs
 

@@ -49,7 +49,7 @@ The goal is 2 s. Withdrawing a gateway's table took 2.1 and 2.6 s with one full-
 | **Take the loss of its default route as the signal** | Chosen. A border sweeps its smallest groups of routes first, so that route leads. |
 
 The gateway is then marked as leaving, in the entry that the sandbox and its gate already have for each known PE. Its packets follow the
-default route instead. That costs packets to the Internet one more lookup. One that never sent a default route [counts as leaving too](bug-drained-gateway-gets-traffic-again.md).
+default route instead. That costs packets to the Internet one more lookup. One that never sent a default route [counts as leaving too](bugs/drained-gateway-gets-traffic-again.md).
 In virtual time, with BFD and a small table, flows have moved within 1.5 s. It has not been timed with full tables; `internet_25_gateway_left_s` is for that.
 
 The mark was at first lost in a move, because a copy counts its routes again and so added each PE afresh.

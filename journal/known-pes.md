@@ -5,7 +5,7 @@ Topic: security. Tunnels are accepted from the next hops of imported routes, kep
 ## The problem
 
 A sandbox checked only a tunnel's label, and labels count up from 17. So whoever reached its core address could send into its VPN
-([F15](bug-tunnels-from-anybody.md)), and so could a stolen host ([C3](bug-owner-sends-any-label.md)). MPLS in UDP has no authentication.
+([F15](bugs/tunnels-from-anybody.md)), and so could a stolen host ([C3](bugs/owner-sends-any-label.md)). MPLS in UDP has no authentication.
 
 ## What to check
 

@@ -26,7 +26,7 @@ and 0.85 µs of its shard. Ten million a second thus need about 19 idle cores.
 
 **Ten million has not been shown.** `ten-million.yaml` was played once, on a machine with a load above 100, and collapsed. The lab offered 1.4 million a second, its shards
 were up to 1.1 s late, 47 million packets found the cards' queues full, and 201 sessions were reset. Fifteen packets followed routes that had been withdrawn 6 to 8 s
-before, of which no peer had heard. A packet that the gate does not send back costs a new blank frame, so overload in the lab feeds itself. [Later runs](ten-million.md) are in their own entry, as are [those fifteen](bug-lab-convicts-unread-changes.md).
+before, of which no peer had heard. A packet that the gate does not send back costs a new blank frame, so overload in the lab feeds itself. [Later runs](ten-million.md) are in their own entry, as are [those fifteen](bugs/lab-convicts-unread-changes.md).
 
 ## Making it cheaper
 

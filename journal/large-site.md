@@ -12,7 +12,7 @@ The scenario's file was not changed. Its smaller forms were scratch copies.
 | whole | c0158eb2 | | It never reached time 0. The gates' threads fell behind, BFD failed after 22 s, and 39,608 sessions had ended after a minute. |
 | whole, with `--linger-us 1900` | c0158eb2 | | All 40,872 sessions were up after 28 s. It was stopped with 48 of 68 million routes to go, at 0.4 million a second. |
 | the same, with 200,000 routes for 1.4 million | c0158eb2 | 1 million | Time 0 came after 51 s, and nothing was lost for 15 s. Four seconds into the patch BFD failed, and the site had not recovered 90 s later: 51,820 resets. |
-| 50,000 routes for 1.4 million, and the usual linger | [with cheaper control traffic](bug-data-starves-a-gates-bgp.md) | 1 million | Time 0 came after 46 s, with 119 resets on the way. It collapsed 7 s later. |
+| 50,000 routes for 1.4 million, and the usual linger | [with cheaper control traffic](bugs/data-starves-a-gates-bgp.md) | 1 million | Time 0 came after 46 s, with 119 resets on the way. It collapsed 7 s later. |
 | a quarter of the customers, and 200,000 routes | the same | 0.87 million, all that the lab offered | See below. |
 
 The last two had the lab's shards at a higher priority than the hosts. That was a wrong guess, made because starved shards had looked like dead switches in the third run. It starved hosts instead, and one such host began the fourth run's collapse. It was undone.
@@ -44,7 +44,7 @@ In the third run, before the patch, at about 0.8 million packets/s:
 So there are three bounds.
 
 1. **The machine.** Ten million packets/s need 21 to 29 cores at the gates and 15 in the lab, beside about 16 for the sessions. The scenario gives the gates 15 cores, and 9 at its worst moment.
-2. **An I/O node has one thread for control traffic,** however many cores it has. At 0.53 of a core each, three nodes that do the work of five would be at 0.9. Beyond that lies [G503](bug-gate-too-slow-for-bgp.md).
+2. **An I/O node has one thread for control traffic,** however many cores it has. At 0.53 of a core each, three nodes that do the work of five would be at 0.9. Beyond that lies [G503](bugs/gate-too-slow-for-bgp.md).
 3. **A border's host is full** while a rack is drained, and BFD of its other customers failed first. One of its rounds took 238 ms of CPU time, which was not traced.
 
 No rate was found at which the whole site passes, since the sessions and not the packets bound it here.

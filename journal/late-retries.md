@@ -75,7 +75,7 @@ stored, nor audited, since they would push everything else out of the log; a new
 claim's name comes from the boot id and the inode of the patch's log, which is locked. So `--resume` takes over a dead
 patch's claim at once, and a live one's never.
 
-Nothing can fence the operator's command, so [the claim waits for it](bug-late-patch-command.md).
+Nothing can fence the operator's command, so [the claim waits for it](bugs/late-patch-command.md).
 
 ## A deposed leader's tokens
 

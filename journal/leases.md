@@ -85,4 +85,4 @@ The five promises do hold without: 100 seeds of `host_down` passed. But a custom
 Where the gate has the table, they get only what it cannot decide, such as packets to be fragmented.
 
 Pledges have nothing to do with packets. They are what lets an owner go on when gate and shadow are lost together, and without them those cases of `TwoMembersLost` fail under either setting.
-[Granted frames](bug-crash-loses-waiting-packets.md) are for packets that no table can decide.
+[Granted frames](bugs/crash-loses-waiting-packets.md) are for packets that no table can decide.

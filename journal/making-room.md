@@ -56,7 +56,7 @@ needed packing, which moved 1 to 19 other copies.
 **Seed 7 fails, and will.** It draws 3.92 million routes, where the others draw 3.33 to 3.61. Its copies come to 513 MB,
 and four hosts may be filled to 482. No arrangement fits, so the drain is blocked and says so; nobody is moved aside,
 and no packet is lost. By proportion, any seed that draws over about 3.68 million does not meet the file's premise. The
-file [has since been replaced](bug-drain-blocked-for-room.md).
+file [has since been replaced](bugs/drain-blocked-for-room.md).
 
 ## What else it found
 

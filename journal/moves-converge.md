@@ -4,7 +4,7 @@ Topic: ownership. A move's target is in step only while its remaining replay fit
 
 ## The problem
 
-A plain drain of `full-site` took 127 s, with seven failed handovers ([KN121](bug-full-site-fails-a-drain.md)), and a customer that floods held up a drain until the flood ended ([G621](bug-endless-work-holds-up-a-drain.md)).
+A plain drain of `full-site` took 127 s, with seven failed handovers ([KN121](bugs/full-site-fails-a-drain.md)), and a customer that floods held up a drain until the flood ended ([G621](bugs/endless-work-holds-up-a-drain.md)).
 A target counted as in step once it had the head that the owner had when it joined. After a long copy it reached that while it was still seconds behind. No handover of 400 ms closes such a lag, so the term was
 superseded, and after two of those the finished copy was given up. The owner waited for its followers for 2 s in all, which a busy one had long used up.
 

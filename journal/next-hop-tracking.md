@@ -2,7 +2,7 @@
 
 Topic: routes. When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder.
 
-A static route [kept a dead next hop](bug-dead-next-hop.md) for ever. A circuit is a VNI and has no carrier to lose, so the only evidence is ARP, neighbour discovery and BFD.
+A static route [kept a dead next hop](bugs/dead-next-hop.md) for ever. A circuit is a VNI and has no carrier to lose, so the only evidence is ARP, neighbour discovery and BFD.
 The options below were argued, not raced.
 
 ## Where the verdict acts
@@ -18,7 +18,7 @@ The table keeps the set of dead next hops. A change starts one walk, which reads
 ## When a next hop is dead
 
 It is asked every 10 s: three times directly, a second apart, and then by broadcast. It is dead after three unanswered broadcasts, and is then asked every 4 s. Any answer revives it.
-When BFD with a router times out, one unanswered broadcast is enough for each address of its MAC, if [somebody else has been heard since](bug-cut-off-sandbox-withdraws-static-routes.md).
+When BFD with a router times out, one unanswered broadcast is enough for each address of its MAC, if [somebody else has been heard since](bugs/cut-off-sandbox-withdraws-static-routes.md).
 While BFD is up, its address is alive. The first version lacked that rule, and withdrew a static route 10 s after a router with working BFD began to drop ARP.
 
 To take the existing state `silent` for death would have been wrong in two ways.
@@ -26,7 +26,7 @@ To take the existing state `silent` for death would have been wrong in two ways.
 - **A sandbox that is cut off hears nobody.** It would withdraw every static route, and the withdrawals would arrive just as the partition healed. So a broadcast counts only if some control frame came in the 3 s before it, from anyone.
   On a quiet sandbox that is the reflectors' traffic, so the verdict can take a few more requests.
 - **A router can ignore ARP and still forward,** under an ARP policer or while its control plane restarts. To withdraw its whole table for that would defeat graceful restart.
-  So a peer's routes through itself only become a last resort, and its session or [its BFD](bug-stale-route-outlives-bfd.md) removes them. "Itself" goes by MAC, which covers the IPv6 next hop of an IPv4 session.
+  So a peer's routes through itself only become a last resort, and its session or [its BFD](bugs/stale-route-outlives-bfd.md) removes them. "Itself" goes by MAC, which covers the IPv6 next hop of an IPv4 session.
 
 A next hop is presumed alive until shown dead. Otherwise a replacement sandbox could send End-of-RIB without its static routes.
 

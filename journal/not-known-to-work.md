@@ -4,8 +4,8 @@ Topic: operating. Evidence of a fault is a problem, even if every session is up 
 
 ## The problem
 
-The status was `healthy` in six cases where customers had no service: [flapping sessions](bug-flapping-session-is-healthy.md), [refused tunnels](bug-refused-tunnels-are-healthy.md),
-[a dead next hop](bug-custom-multipath-hash.md), [an empty flood list](bug-empty-flood-list-is-healthy.md), [a switch that had not followed](bug-drained-while-a-quiet-switch-points-there.md) and [a stalled gate](bug-common-stall-leaves-no-incident.md).
+The status was `healthy` in six cases where customers had no service: [flapping sessions](bugs/flapping-session-is-healthy.md), [refused tunnels](bugs/refused-tunnels-are-healthy.md),
+[a dead next hop](bugs/custom-multipath-hash.md), [an empty flood list](bugs/empty-flood-list-is-healthy.md), [a switch that had not followed](bugs/drained-while-a-quiet-switch-points-there.md) and [a stalled gate](bugs/common-stall-leaves-no-incident.md).
 In each it had looked at the present state, and taken the absence of a complaint for proof. But a sound site must read `healthy`, promptly, or nobody will heed it.
 
 ## Flapping
@@ -29,4 +29,4 @@ A dead router and a faulty switch give the same inputs. As a problem, that would
 
 ## Outages
 
-A gate now reports its own stalls. The leader still dates the outages of a gate that is gone, cut off or never back, as that gate says nothing. Those figures are upper bounds. [A gate that runs without a lease](bug-unheard-gate-leaves-no-outage.md) does not measure that yet.
+A gate now reports its own stalls. The leader still dates the outages of a gate that is gone, cut off or never back, as that gate says nothing. Those figures are upper bounds. [A gate that runs without a lease](bugs/unheard-gate-leaves-no-outage.md) does not measure that yet.

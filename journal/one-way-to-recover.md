@@ -4,8 +4,8 @@ Topic: controllers. After a majority of the disks is lost, `perchd export` turns
 
 **Problem.** With one disk left, the operator marked it with a file, and its controller forced a new cluster on it. With none, they
 restored a backup, which had no tokens or history. The mark was a standing order to override every other disk, and this journal has
-a dozen bugs about it. Two could not be closed: a forgotten mark [erased a later disk](bug-fresh-mark-that-is-not-meant.md), and the disk of
-[a removed member](bug-survivor-that-was-removed.md) needed surgery.
+a dozen bugs about it. Two could not be closed: a forgotten mark [erased a later disk](bugs/fresh-mark-that-is-not-meant.md), and the disk of
+[a removed member](bugs/survivor-that-was-removed.md) needed surgery.
 
 **Decision.** The mark is gone, with the lineages and the flag for a forced start that it needed. `perchd export DATA_DIR FILE` writes
 what `perch backup` would. The operator starts all controllers on empty disks, which founds a cluster with a new id, and restores the
@@ -46,7 +46,7 @@ changing nothing. Left as "created every customer", it would have made a rollbac
 - Drain marks, fences, a patch's claim and the totals are not in a backup. Drain again what should stay drained. A revision that awaited
   confirmation becomes final, and the export says so.
 - The copy of the revocation list in a `data_dir` went with it. The one beside `node.yaml`
-  [was not enough](bug-revoked-controller-in-a-recovery.md).
+  [was not enough](bugs/revoked-controller-in-a-recovery.md).
 - Other controllers' disks from before a sole survivor of the last release are no longer told apart. Empty such a disk before it returns.
 
 The tests are in `tests/daemon/test_export.py` and `tests/daemon/test_controller_recovery.py`.

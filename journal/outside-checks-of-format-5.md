@@ -17,7 +17,7 @@ The programs were swapped without the package or systemd.
 - `perchd export` gave a different backup, with no error, for 53 of 350 flipped bits in etcd's database. Its values have no checksums, and neither have our records. A checksum belongs in the next stored format.
 - A token that is made on an empty site is suspended by the restore that it calls. The manual now says to restore with the minted token.
 - If the disk that holds a minted token is lost, the refusal still names its file.
-- ARP replies that a sandbox's own policer drops counted against their next hops ([since fixed](bug-policed-replies-kill-next-hops.md)). With 1,000 live static next hops and `control_pps: 200`, 119 routes were still missing after 54 s. With the default limit, 8,000 are fine.
+- ARP replies that a sandbox's own policer drops counted against their next hops ([since fixed](bugs/policed-replies-kill-next-hops.md)). With 1,000 live static next hops and `control_pps: 200`, 119 routes were still missing after 54 s. With the default limit, 8,000 are fine.
 
 ## Routes and packets
 

@@ -29,13 +29,13 @@ The twin at 70 times slower, one deterministic run each. 350 resets are the refl
 
 The fourth alone is shown by `tests/scenarios/files/gates-catch-up.yaml`, in which gates are slowed for 2 s. On cores 33 times slower they lost 54% of the packets around that, and 18% from 3 s after its end. Now it is 32%, and none.
 A new spell in every round did no better than one in 20 ms.
-It first applied under `forwarding: host` too, where one twin of `flood-at-slow-gates.yaml` then lost 0.14% of the light customers' packets, and may lose 0.1%. Two unrelated changes also made that twin pass, so its margin is thin: see [Z22b](bug-light-loss-as-flood-begins.md).
+It first applied under `forwarding: host` too, where one twin of `flood-at-slow-gates.yaml` then lost 0.14% of the light customers' packets, and may lose 0.1%. Two unrelated changes also made that twin pass, so its margin is thin: see [Z22b](bugs/light-loss-as-flood-begins.md).
 
 ## On real processes
 
 `scenarios/reflector-reboot.yaml`, with direct peering, seed 5821 and unpinned nodes, now keeps every promise. It resets only the reflector's own 7,000 sessions, fails nothing over, and loses no packet once the reflector is back.
 **It still fails,** as the delay at the 99th percentile is 410 ms, against 20. The lab's probes double the load while the steps last, and the gates are then full for 6 to 9 s. The one that was profiled spent most of that on deciding packets, in user space.
-That is one run. The one before these changes lost 73%, but one of its gates had [only half a core](bug-busy-node-loses-its-switches.md), so the two cannot be compared.
+That is one run. The one before these changes lost 73%, but one of its gates had [only half a core](bugs/busy-node-loses-its-switches.md), so the two cannot be compared.
 
 ## What is left
 

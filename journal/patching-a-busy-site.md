@@ -79,7 +79,7 @@ with tiny tables also takes longer to patch on one machine, 15.6 s against 13.6,
 
 Looking for it showed something older. If both of a customer's hosts are drained, both new copies may come from its shadow. When the new shadow is ready first, the
 old one is released, and the other copy begins again. That copies 10 MB more, in about half of all runs. Holding the shadow back
-ended that, but not the slowness: 2.22, 1.69 and 2.50 s against 2.22, 2.31 and 2.09. It [has since been applied](bug-churn-holds-up-drain.md).
+ended that, but not the slowness: 2.22, 1.69 and 2.50 s against 2.22, 2.31 and 2.09. It [has since been applied](bugs/churn-holds-up-drain.md).
 
 ## Wrong guesses
 

@@ -7,7 +7,7 @@ The faults were kills, pauses, cuts, refusing firewalls, slow links, fences and 
 
 | outcome | |
 | --- | --- |
-| new bugs | [PC1](bug-path-to-a-borders-reflector-is-not-watched.md), [PC2](bug-lower-core-mtu-empties-the-collector.md), [PC3](bug-follower-misses-a-session-after-a-leaders-death.md) and [PC4](bug-stall-resets-every-session-to-a-border.md) |
+| new bugs | [PC1](bugs/path-to-a-borders-reflector-is-not-watched.md), [PC2](bugs/lower-core-mtu-empties-the-collector.md), [PC3](bugs/follower-misses-a-session-after-a-leaders-death.md) and [PC4](bugs/stall-resets-every-session-to-a-border.md) |
 | known ones that were seen again | events of a change that was never stored; a wrong cause for a failover; no owner after the loss of gate and owner; a gate that stops with neither hosts nor leader |
 | not traced | routes that went back in time; `epoch: 0` for running customers just after 2 of 10 restores; packets out of order under XDP with no move, perhaps by the test's own queues |
 | not tried | more than a third of the 186 promises |

@@ -2,8 +2,8 @@
 
 Topic: controllers. A site with a backbone gives out a public prefix only on its client's word that it has asked the other sites. Claims remain, as a veto.
 
-**Problem.** The leader took the absence of [a claim](bug-silent-holder-loses-its-prefix.md) for consent. A claim is absent when the borders cannot be asked, when they have just restarted, when the holder is down or not yet placed,
-and when it has given the prefix up on trial. A stranger then [got all 40 of a bank's 40 packets](bug-public-prefix-check-fails-open.md).
+**Problem.** The leader took the absence of [a claim](bugs/silent-holder-loses-its-prefix.md) for consent. A claim is absent when the borders cannot be asked, when they have just restarted, when the holder is down or not yet placed,
+and when it has given the prefix up on trial. A stranger then [got all 40 of a bank's 40 packets](bugs/public-prefix-check-fails-open.md).
 
 | option | verdict |
 | --- | --- |

@@ -43,5 +43,5 @@ silent hosts after 1.5 s. It now takes 0.5 to 0.75 s.
 ## What is left
 
 A crash outside any sandbox call, such as heap corruption noticed later, blames nobody, or the wrong customer. An
-innocent customer that is blamed gets a process of its own and an alarm. Last words were [added later](bug-blame-comes-late.md)
-after all, as a first try that may fail, and blame now [costs 3 s of packets](bug-crashes-reset-innocents.md).
+innocent customer that is blamed gets a process of its own and an alarm. Last words were [added later](bugs/blame-comes-late.md)
+after all, as a first try that may fail, and blame now [costs 3 s of packets](bugs/crashes-reset-innocents.md).

@@ -55,7 +55,7 @@ The columns differ in [other changes](patching-a-busy-site.md) too, which also m
 - The last column took 8% more CPU than the one before. A whole frame is now copied into the lot as well, which may be why; one run
   each cannot say.
 - The interruption is as long as it was. It is now a delay and not a loss, so `crash_gap_ms` takes the longer of the two.
-- A stand-in keeps no packet for a next hop that is not resolved. Those were lost, and now [wait at the gate](bug-stand-in-drops-first-packets.md).
+- A stand-in keeps no packet for a next hop that is not resolved. Those were lost, and now [wait at the gate](bugs/stand-in-drops-first-packets.md).
 - Counters and policers may see a packet at both hosts.
 - A frame that found no room in the lot is lost as before, and so is one that waited there for over a second.
 
@@ -69,7 +69,7 @@ that check. A kept packet is tested only as far as that it names its ticket.
 Two other ways were argued. To leave the frame parked until its last fragment has left fails if a reclaim falls between two
 bundles, and would reclaim a kept packet although it was answered. To have the host refuse such a frame a second time, and
 get it unparked, costs a recall for every long packet. A ticket means nothing to another gate, so a packet that is kept across
-a change of gate leaves only if it was [granted](bug-reclaimed-waiting-packet-leaves-twice.md).
+a change of gate leaves only if it was [granted](bugs/reclaimed-waiting-packet-leaves-twice.md).
 
 ## A bug that took 68,135 seeds
 

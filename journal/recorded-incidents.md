@@ -5,8 +5,8 @@ Topic: operating. The leader records each harm to a customer when it learns of i
 ## The problem
 
 Incidents were [computed from the events](session-history.md#incidents) for each request, so that there would be no second record to get wrong. But events are forgotten at different rates, some harms
-make none, and `recovered` comes at the wrong end of an outage. Five bugs followed: [OP5](bug-incidents-lack-waiting-customers.md), [OP10](bug-incidents-forget.md), [OP11](bug-incidents-misstate-outages.md),
-[RC2](bug-incidents.md) and [WB5](bug-incidents-lack-lost-shadows.md).
+make none, and `recovered` comes at the wrong end of an outage. Five bugs followed: [OP5](bugs/incidents-lack-waiting-customers.md), [OP10](bugs/incidents-forget.md), [OP11](bugs/incidents-misstate-outages.md),
+[RC2](bugs/incidents.md) and [WB5](bugs/incidents-lack-lost-shadows.md).
 
 ## Incidents
 

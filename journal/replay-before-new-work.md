@@ -5,7 +5,7 @@ Topic: failures. A host replays batches that have no long work as they arrive, a
 ## The problem
 
 A host gave its owners' routing and its shadows' replay equal turns, by customer. When all hosts were short of CPU, owners outran their shadows
-and went on alone, and [a crash then reset sessions](bug-crash-on-slow-hosts.md). Work was begun that could not be finished.
+and went on alone, and [a crash then reset sessions](bugs/crash-on-slow-hosts.md). Work was begun that could not be finished.
 
 `tests/scenarios/files/slow-hosts.yaml` stops every host for 95% of the time under heavy churn, and kills one. Each row includes those above it.
 The runs with 12 resets and one of the last four had `forwarding: host`.

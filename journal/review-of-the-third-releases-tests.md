@@ -8,11 +8,11 @@ The method was that of [the earlier review](review-of-changed-tests.md), but by 
 
 | test | what it no longer asks | verdict |
 | --- | --- | --- |
-| `waiting_packet_move_test.cc`: five `Outlives…` cases and `PolicedPacket` are deleted, `IsNotSentByAReplacedOwnerThatWakes` expects no delivery, and `DeferredPacket` sends 50 ms later. granted_frames_test.cc is deleted. | That a packet which waits for a neighbour outlives its owner | **Not justified.** PR128 still stood in the manual, and the bug as fixed. [B39](bug-crash-loses-waiting-packets.md) is back, by default too. |
+| `waiting_packet_move_test.cc`: five `Outlives…` cases and `PolicedPacket` are deleted, `IsNotSentByAReplacedOwnerThatWakes` expects no delivery, and `DeferredPacket` sends 50 ms later. granted_frames_test.cc is deleted. | That a packet which waits for a neighbour outlives its owner | **Not justified.** PR128 still stood in the manual, and the bug as fixed. [B39](bugs/crash-loses-waiting-packets.md) is back, by default too. |
 | sim/parking_test.cc, deleted | That a host's crash loses nothing; that a stalled owner's fragments leave once; that packets keep their order beside punts during a move | The first is [declared](hosts-take-whole-frames.md). The other two are still promised, and lost their cases under `forwarding: gate` too. **Those should be restated.** |
 | `window_test.cc`: four cases are deleted, and `ABurstThroughALongAcl…` lost its cheap customer | That a light customer passes at once beside 20 costly ones; that each of those gets some; that 40 together load a host for 30 ms at most | The wait is declared. But the new case has one flooder, and the largest left has two, so **no unit test has many** (PR130, PR133). |
 | `QuietSwitch`'s case for KN16 | That the drain is never `done`. It may be, with `untested`. | No design can tell that switch from a router that is off, so the old case would block drains. But the drain exits 0 and a patch goes on, so **PR61 is weaker**. The guarantees now say so. |
-| `border_pair_test.cc`: `MoreHoldsThanAreListedAllEnd` waits 110 s; `ARouteThatOneChangesAndLoses…` and `TheOtherMayChange…` send a notice; `ACopyInDoubt…` has a better copy | That a hold, or a withdrawn copy that stands in, ends within 10 s | Justified: 10 s contradicts [XD6](bug-route-goes-back-after-a-long-lag.md). `AStandInKeepsThePromise…` bounds the new wait. [The cost](two-borders-copies.md#cost) is a withdrawn route in use for 110 s. |
+| `border_pair_test.cc`: `MoreHoldsThanAreListedAllEnd` waits 110 s; `ARouteThatOneChangesAndLoses…` and `TheOtherMayChange…` send a notice; `ACopyInDoubt…` has a better copy | That a hold, or a withdrawn copy that stands in, ends within 10 s | Justified: 10 s contradicts [XD6](bugs/route-goes-back-after-a-long-lag.md). `AStandInKeepsThePromise…` bounds the new wait. [The cost](two-borders-copies.md#cost) is a withdrawn route in use for 110 s. |
 | `shed_pes_test.cc`: four cases are replaced, and a leak grew from 98 routes to 101 | That all partners together keep within `limits.routes` | Justified by [a limit for each PE](a-limit-for-each-pe.md). Stricter on resets and on the innocent partner. |
 | `test_looped_routes_meet_the_prefix_limit.py` | That a leak of loops ends its session | Justified: loops are discarded, and it now asks that they take no room. Another leak must still reset. |
 | `routes_test.cc` | That `allowas_in` accepts the sandbox's own route | Justified by [the mark](echoes.md). The assertion is reversed, and as exact. |
@@ -64,6 +64,21 @@ Each was changed, and then checked by reading, by somebody else.
 
 Shrinking the window at a fall mended the second, but failed `Path.IsNotTakenForNarrowForGoodAfterHeavyLoss`, and was undone. That test passes only by its seed: after a lost probe the next comes 255 segments later,
 which is over its megabyte at any size above 3,900 bytes. Counting that interval in bytes would mend both.
+
+## Changed after fd3cb450
+
+Each was changed by the author of its fix, and read by somebody else. Nothing was compiled, so the gaps in C++ remain.
+
+| test | verdict |
+| --- | --- |
+| `window_test.cc`, whose socket's wait now follows from its reading | The cases of shedding keep their assertions. `…ForWhatAStallHasLeft` no longer asks that 256 kB are queued, but now that all 6,100 frames arrive. **`…ALightCustomerForAHold` is weaker:** its wait is 90 ms, and the fair rate begins at 100. The one case with a hold under that rate has a customer below the least rate. |
+| KN21's, which applies without `--wait` | As strict. With `--wait` the fix of KN21b would have hidden the bug, and a new case has that. |
+| The lab's pacer | The limit is unchanged, and late packets are a harder load. But it [passes a run with a stop](bugs/lab-drops-the-load-that-it-missed.md) that failed before. |
+| A far route that is back unchanged | Sound: the router must hold that very variant, and must still hear of a route that stays away. **But the route stays awaited** until that router's next update of it. Meanwhile its packets are checked only for their customer. |
+| The probe of P156 | Stricter. It reads the counter where the manual puts it, and asks for half the flood where it asked for one drop. |
+| `test_failing_scenarios.py` | **The fleet's case had changed its backbone and seed.** The earlier one is back beside it. KN119b's mark is gone, though its scenario was not played again. |
+| `scenarios/`, and the rest of `tests/scenarios` | They only gained files and cases. |
+| The harness that [checked the promises](promises-of-the-third-release.md) | Its new allowances follow the manual, but two are wider. Throughout a change of pair it lets any route or config go back at a reflector, and not only for one pair's lag. And any double fault allows a counter the gap of 5 s. |
 
 ## Seen once, and not traced
 

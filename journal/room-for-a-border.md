@@ -6,7 +6,7 @@ Topic: controllers. Hosts report each sandbox's CPU time. A border's hosts are k
 
 Placement went by memory, packets and sessions. A border forwards no packet and has no neighbour in its config, so it counted as the lightest of customers.
 In `full-site` it took half a core, beside 160 seats that took a third. Its copies then caught up at 2.2 times real time, which was 8 s of an 18 s drain.
-Nothing kept room for it to [grow](bug-border-outgrows-its-host.md) or to [be copied](bug-busy-border-gets-no-shadow.md), and a patch did not copy it ahead.
+Nothing kept room for it to [grow](bugs/border-outgrows-its-host.md) or to [be copied](bugs/busy-border-gets-no-shadow.md), and a patch did not copy it ahead.
 
 ## The options
 

@@ -18,10 +18,10 @@ different things, the gate's dates and the leader's, and have two names now.
 | the model showed | so |
 | --- | --- |
 | The existing rules hold for sandboxes and both borders, and each is needed. | They stayed. |
-| To pace B's renewed session breaks the promise. That had been the obvious fix for [LX2](bug-renewed-offer-floods-the-reflectors.md). | B keeps the reflector's withdrawals through that reset. |
-| The sum holds for any short offer, if End-of-RIB moves with it. | [R42](bug-minimum-hold-time-loses-old-routes.md) |
-| A receiver that is told the age needs no split of the 110 s. | [DL3](bug-absent-office-and-lost-border-a.md) |
-| The sum is kept only by replacements, and not after a cut or over a slow link. | [RW1](bug-sender-lost-while-it-tells-a-peer.md), which is open |
+| To pace B's renewed session breaks the promise. That had been the obvious fix for [LX2](bugs/renewed-offer-floods-the-reflectors.md). | B keeps the reflector's withdrawals through that reset. |
+| The sum holds for any short offer, if End-of-RIB moves with it. | [R42](bugs/minimum-hold-time-loses-old-routes.md) |
+| A receiver that is told the age needs no split of the 110 s. | [DL3](bugs/absent-office-and-lost-border-a.md) |
+| The sum is kept only by replacements, and not after a cut or over a slow link. | [RW1](bugs/sender-lost-while-it-tells-a-peer.md), which is open |
 
 ## What was not done
 

@@ -161,7 +161,7 @@ between the two commits had never been run on many machines.
 
 ## Faults on separate machines
 
-The commits of these runs were not recorded. They are older than d166386, and so than the fixes that [the journal](README.md#bugs) lists.
+The commits of these runs were not recorded. They are older than d166386, and so than the fixes that [the journal](bugs/README.md) lists.
 
 `scenarios/machines-fail.yaml` ran on 20 one-core VMs for four minutes, at 200,000 packets/s, with `--linger-us 4000`.
 From outside we cut the power of one controller, of all three, and of a host; cut off a rack, and then a majority of the

@@ -27,4 +27,4 @@ Real runs had seed 4501, on a shared machine at a load of 60 to 110. The simulat
 ## Limits for the borders' sessions
 
 The lab's mesh lies beyond the borders, so its limits apply unchanged. `reflector-reboot` allows each of 7,000 customers a reset; with borders it allows 16 in all, which has not been played.
-The lab does not join sites border to border. `tests/border/losses_test.cc` cuts two such sites apart in virtual time, and found [G463](bug-border-session-flaps-after-a-long-cut.md).
+The lab did not yet [join sites border to border](the-fleet-with-joined-sites.md). `tests/border/losses_test.cc` cuts two such sites apart in virtual time, and found [G463](bugs/border-session-flaps-after-a-long-cut.md).

@@ -14,7 +14,7 @@ All ran at idle priority on a machine whose load was 50 to 310, often with about
 | with the fixes of G530 and G430 | 2,500 from 71,010,000 | 500 each with none, borders, `--plain`, `--two-builds` and `--forwarding host` | all passed |
 | 59a8e24 | 8,000 from 72,000,000 | 2,000 each of the first three, 1,000 each of the others | all passed |
 
-All five crashes had the exception of [G530](bug-io-node-aborts-after-its-last-customer.md). The first was traced, and its batch passes now. A fault that shows in one seed of 10,000 could well remain.
+All five crashes had the exception of [G530](bugs/io-node-aborts-after-its-last-customer.md). The first was traced, and its batch passes now. A fault that shows in one seed of 10,000 could well remain.
 
 ## Planted faults
 
@@ -49,5 +49,5 @@ Those two patches were then run with no control, and each failed for the reason 
 
 ## Open bugs
 
-[G430](bug-failed-static-route-returns-after-a-crash.md) is fixed. [G490](bug-slow-frr-drops-a-restarted-sandbox.md) has a likelier cause, inside FRR, and no fix.
+[G430](bugs/failed-static-route-returns-after-a-crash.md) is fixed. [G490](bugs/slow-frr-drops-a-restarted-sandbox.md) has a likelier cause, inside FRR, and no fix.
 P12, G301, B55, R31, U10, L8, L14 and Z22b were read and left open: each needs a new mechanism, or many runs on a quiet machine. `tests/docs` finds a marked test for each; those tests were not run here.

@@ -21,9 +21,9 @@ A thread is charged as it works, and gives up its core when it owes 50 µs. So i
 | --- | --- |
 | a datagram, each way: 2.2 µs and 0.135 ns a byte | the bare relay in `docs/performance.md` at a1e777d: 222,000 datagrams, or 1.3 GB of bundles, in a CPU second |
 | a kB of the fabric: 2.5 µs at a host, 1.5 at a gate | the same page: 2.1 and 2.0 million packets/s, at 146 bytes of records each |
-| a handshake: 1.2 ms | [Z1](bug-starved-gate-meets-its-hosts.md): 34 certificates in 40 ms |
+| a handshake: 1.2 ms | [Z1](bugs/starved-gate-meets-its-hosts.md): 34 certificates in 40 ms |
 | routing | the nominal cost that each sandbox counts already (`base/cost.h`), as it is |
-| a leader's 0.3 µs for each reading of the clock, and 20 ns a byte | fitted to [L2](bug-slow-leader-falls-behind.md)'s drain |
+| a leader's 0.3 µs for each reading of the clock, and 20 ns a byte | fitted to [L2](bugs/slow-leader-falls-behind.md)'s drain |
 | waking (20 µs), a round (4 µs), messages | fitted roughly to the runs below |
 
 The real runs were of 8 s each at a1e777d, once, on four cores that other work shared.
@@ -74,15 +74,15 @@ Where the fault did not bite at the model's speed, the twin has slower cores.
 | `HEALTH`: nodes do not report overload | `overload-is-not-healthy` | healthy while overloaded. The file's own limit **held** (0.8 s). |
 | `L1`: no queue ever stands | the same | losses and resets |
 | `SORT`: the kernel sorts nothing (L1) | `flood-at-slow-gates` | 16 violations |
-| `STALE` ([Z22](bug-flood-begins-at-slow-gate.md)) | the same | 0.35% lost. At full speed it passed. |
+| `STALE` ([Z22](bugs/flood-begins-at-slow-gate.md)) | the same | 0.35% lost. At full speed it passed. |
 | `BUSY`: busy notices are ignored (L8) | `slow-site`, 3 times slower | 5 failovers. At 1.5 it passed. |
 | `UNMET`: Z1's second and third causes | the same | **nothing,** in seven seeds. With gates that also lack their larger share of the core, and 4 times slower: 26 repairs against 3. |
-| `BRAKE` ([O13](bug-slow-shadow-holds-routing.md)) | `slow-shadow` | routes 7.7 s late |
+| `BRAKE` ([O13](bugs/slow-shadow-holds-routing.md)) | `slow-shadow` | routes 7.7 s late |
 | `PACE` and `SLICE` (L2) | `slow-controllers` | a drain of 38 s. `PACE` alone passed. And `slow-site` at 1.5 took 107 s. |
 | `GR`: restarts do not keep forwarding state | `slow-hosts-graceful` | 20,262 withdrawals |
 | `MOVE`: a move restarts sessions; this file guards no one fix | `slow-and-rejected` | resets |
 | `GRACE`: [no allowance for a common silence](overload.md) | `stalls` | tables were copied |
-| `STALL`: [no wait for stalled hosts](bug-two-hosts-stall.md) | `hosts-stall-together` | 560 resets |
+| `STALL`: [no wait for stalled hosts](bugs/two-hosts-stall.md) | `hosts-stall-together` | 560 resets |
 
 ### Other seeds
 
@@ -94,7 +94,7 @@ and 0.08% with seed 2. That was not traced; it may be a remainder of Z22. To rep
 - Memory, so the judge's limit on it is idle; a process that crashes by itself takes the test with it.
 - etcd, TLS, HTTP's threads and TCP's buffers. A throttled controller's etcd is only given more latency.
 - The order of `EventLoop::run`, the deputy's thread, and the settings in `daemon/roles.cc`, which `timed_loop.cc` and `costs.h` repeat.
-- [L14](bug-faltering-switch-moves-busy-gates.md), which no simulated run showed. The simulated scheduler is probably fairer than Linux's, and the lab's routers pay only for their sockets.
+- [L14](bugs/faltering-switch-moves-busy-gates.md), which no simulated run showed. The simulated scheduler is probably fairer than Linux's, and the lab's routers pay only for their sockets.
 
 So the originals are still played.
 

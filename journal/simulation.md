@@ -153,4 +153,4 @@ At commit 12ed523, 100,000 fresh seeds were each run once.
 | seeds | ordeal | failed |
 | --- | --- | --- |
 | 76,000, from 7,500,000 | as drawn | none |
-| 24,000, from 7,400,000 | 2,000 of each that needs `--ordeal`, `claims` included | 7418191, in `cut_drains`: the gate reached no other I/O node, which is [P10](bug-member-that-reaches-none-of-its-kind.md) |
+| 24,000, from 7,400,000 | 2,000 of each that needs `--ordeal`, `claims` included | 7418191, in `cut_drains`: the gate reached no other I/O node, which is [P10](bugs/member-that-reaches-none-of-its-kind.md) |

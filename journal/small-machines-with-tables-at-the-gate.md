@@ -64,7 +64,7 @@ wants its core and does not get it. The rows are in the order of their runs. **A
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | first set | c0158eb | 90121 | 50,876 | 0.21% | 2,230 ms | 125 s | 81% |
 | | [c0158eb](runs/scale/site-most-stolen.json) | 90122 | 464,583 | 0.86% | 4,134 ms | 135 s | |
-| second set | [that](runs/scale/site-least-stolen.json), with the first try at [G590](bug-late-hosts-fill-their-gates.md) | 90123 | 0 | 0.0005% | 0 | 110 s | 73% |
+| second set | [that](runs/scale/site-least-stolen.json), with the first try at [G590](bugs/late-hosts-fill-their-gates.md) | 90123 | 0 | 0.0005% | 0 | 110 s | 73% |
 | | dd22e92 | 90123 | | 0.07% | | 275 s | 91% |
 | | with G590's fix and the changes below | 90124 | 0 | 0.045% | 1,801 ms | 132 s | 79% |
 

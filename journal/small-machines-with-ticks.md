@@ -27,7 +27,7 @@ During the last run's patch those were 56% and 43%. So **hosts are under half bu
 ## What went wrong, and what was changed
 
 **A border's gate was full with no traffic at all.** In the first run it had a slow machine, on which 7,000 datagrams a second took everything. A border has a session with every customer, so 2,500 were reset again and again.
-The gate also [called its paths lost](bug-overloaded-gate-blames-its-paths.md), and 190 moves off it failed.
+The gate also [called its paths lost](bugs/overloaded-gate-blames-its-paths.md), and 190 moves off it failed.
 
 A fourth run, with small tables, gave a count of what a gate sends and receives at peak. Only 2,400 of its 7,950 datagrams a second were full bundles of packets. Each host wrote to each of its gates in nearly every round.
 So where nodes linger, segments, table chunks and copies of counters now wait for the beat. One gate of each run, with about the same load:

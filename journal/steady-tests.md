@@ -25,7 +25,7 @@ We played most tests once, on 1.7 to 4 times fewer cores than CI gives them, so 
 where the sanitizer cannot see it. In `daemon_test` the first use came, by chance, from an event loop that logged a stall. Another thread's next line was then reported as a race with it.
 `tests/main.cc` now makes the logger before any thread, as the programs do. No other report came.
 
-**Simulations with borders were random** ([G570](bug-simulation-with-borders-does-not-repeat.md)).
+**Simulations with borders were random** ([G570](bugs/simulation-with-borders-does-not-repeat.md)).
 
 **The disk.** Beside builds, a probe's `fdatasync` took up to 687 ms while its sleeps were 5 ms late at most. In 31 minutes it took over 200 ms at least seven times. etcd holds an
 election after 500 ms, and one test writes 5 GB. So as root `scripts/test` keeps temporary files on a tmpfs, as the tests of interop and the audit did for etcd already.

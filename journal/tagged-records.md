@@ -31,6 +31,6 @@ with `since` raises the record's format byte, and only while it is in use. All o
 ## Limits
 
 Records of format 4 are read as they are, and gain tags and a checksum when they are next written. The checksum covers a value,
-not its key, nor the pages that lead to it: a damaged key can still hide a record. A digest of the whole state would show that, and [was built later](bug-damaged-key-hides-a-record.md).
+not its key, nor the pages that lead to it: a damaged key can still hide a record. A digest of the whole state would show that, and [was built later](bugs/damaged-key-hides-a-record.md).
 
 **Tests.** `tests/base/tagged_archive_test.cc`; `tests/daemon/test_export.py`: `test_a_flipped_bit_in_the_database_gives_no_backup`.

@@ -5,7 +5,7 @@ Topic: routes. What a revision adds stays dark until all that it or an earlier o
 ## The problem
 
 A config takes circuits and sessions away at once, but routes only with a walk of the table, and PEs only after 120 s. What it gave came at once. So one change that did both let its halves meet:
-[a sale](bug-sale-leaks-in-place.md), its rollback, [a renumbered site of origin](bug-first-table-has-old-tags.md). The catalog guessed from an edit's shape whether it was a sale, and that guess was rebuilt three times.
+[a sale](bugs/sale-leaks-in-place.md), its rollback, [a renumbered site of origin](bugs/first-table-has-old-tags.md). The catalog guessed from an edit's shape whether it was a sale, and that guess was rebuilt three times.
 The exporter had three tests of its own for whether a sweep was a revision's, and each had a hole.
 
 ## The rule
@@ -41,5 +41,5 @@ The walk is counted apart from other revisits (`revision_laps`), or a next hop t
 - Ahead of a sweep, a route whose attributes the revision changes is announced when the sweep comes, and not at once.
 - A ninth unfinished sweep used to wait, while the eighth went on by an earlier config's view. Our first answer withdrew what that view would send otherwise than the latest, which interrupted wanted routes.
   Now sweeps stack without a bound. Each that stays has moved, and less far than the one before, and its policy counts toward the customer's memory. Release 0.2.1 takes no customer over while a peer has more than eight.
-- A PE that has no route is judged by [the last one that it had](bug-new-policy-ends-a-pes-grace.md), which is kept for its grace.
+- A PE that has no route is judged by [the last one that it had](bugs/new-policy-ends-a-pes-grace.md), which is kept for its grace.
 - A handover to or from 0.2.1 in the middle of a walk forgets what was dark.

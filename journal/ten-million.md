@@ -4,7 +4,7 @@ Topic: packets. `ten-million` and `full-site-plain` fail because their I/O nodes
 
 ## The verdict
 
-`full-site-plain`'s packets at a wrong exit were [the lab's error](bug-lab-convicts-an-expired-session.md), and its collapse [is mended](bug-data-starves-a-gates-bgp.md). It still loses packets, by this sum for one I/O node on a machine with slow memory:
+`full-site-plain`'s packets at a wrong exit were [the lab's error](bugs/lab-convicts-an-expired-session.md), and its collapse [is mended](bugs/data-starves-a-gates-bgp.md). It still loses packets, by this sum for one I/O node on a machine with slow memory:
 
 | | cores |
 | --- | --- |
@@ -19,7 +19,7 @@ With tables of at most 60,000 routes it lost 61% with one core for each I/O node
 | | |
 | --- | --- |
 | A gate reads only the counters of customers and lanes that have counted. | It had read all of them twice a second, its standbys' too. That took 10 ms with one lane, and a kernel gate has 33 here. |
-| [The kernel takes a busy customer at once](bug-busy-customer-stays-in-user-space.md) | |
+| [The kernel takes a busy customer at once](bugs/busy-customer-stays-in-user-space.md) | |
 | The lab's data packets skip the batch, and a card's slot takes two cache lines in place of three or four. | Sorting the batch was a twentieth of a shard's time. |
 | A shard with a busy customer has **lanes**: threads that share its load, each with its own ledger. | One thread reached 1.36 million packets/s, with a flat profile, so tuning could not give 3.3. Lanes run while the rest of the shard waits, so the model needs no lock. |
 
@@ -103,7 +103,7 @@ So a layout with one miss could at most make the gate 1.7 times as fast here. We
 
 A cache of hints lost to [a cache of the tries' answers](route-cache.md). Do the two scenarios pass with that? Only 32 quiet cores could say. One run each, on two starts of such a machine:
 
-| | 0.2.1 | the cache | and [the card's batches mended](bug-lab-throttles-a-busy-shard.md) |
+| | 0.2.1 | the cache | and [the card's batches mended](bugs/lab-throttles-a-busy-shard.md) |
 | --- | --- | --- | --- |
 | `ten-million`, lost, seed 82101 | 32% | 39% | |
 | `ten-million`, lost, seed 82104 | 16% | | 14% |

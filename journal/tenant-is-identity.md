@@ -3,7 +3,7 @@
 Topic: controllers. Another tenant makes a new customer, by whatever kind of edit. Only `perch rename-tenant` changes it in place, and the history remembers that it did.
 
 **Problem.** A sandbox keeps its label, its known PEs and its table through a change, and tokens follow its id. The catalog guessed from an edit's shape whether the party had changed.
-That guess was [rebuilt three times](bug-customer-passes-to-another-tenant.md), and still let through a sale in two applies (727 packets, 65,000 routes) and the undoing of a sale (up to 151,472 routes).
+That guess was [rebuilt three times](bugs/customer-passes-to-another-tenant.md), and still let through a sale in two applies (727 packets, 65,000 routes) and the undoing of a sale (up to 151,472 routes).
 
 | option | verdict |
 | --- | --- |

@@ -3,9 +3,9 @@
 Topic: routes. Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners.
 
 **Problem.** Only route targets kept customers apart, so isolation depended on remembering who had last used each one.
-No site knows another's targets ([M5](bug-numbers-collide-between-sites.md)), and a restored site may not know its own
-([A13](bug-restored-label-that-was-passed-on.md)). In both cases a BIRD router got a stranger's routes. The guard for
-restores had grown bug by bug, and could deadlock ([A63](bug-exchanged-targets-wait.md)). M5 and A13 had been given
+No site knows another's targets ([M5](bugs/numbers-collide-between-sites.md)), and a restored site may not know its own
+([A13](bugs/restored-label-that-was-passed-on.md)). In both cases a BIRD router got a stranger's routes. The guard for
+restores had grown bug by bug, and could deadlock ([A63](bugs/exchanged-targets-wait.md)). M5 and A13 had been given
 up, with proofs that a mistake looks exactly like intended sharing. Both proofs assume that a route carries nothing but
 its targets.
 
@@ -71,7 +71,7 @@ config that adds a target, and the search for customers that wait for each other
 
 A target that is given up by a known change is still held for 120 s, since no site can tell which targets other vendors'
 PEs use. After lost writes such a hold bought nothing: those PEs keep the target for good. Holds of VNIs stay, and so do
-those of labels, for which see [A13](bug-restored-label-that-was-passed-on.md).
+those of labels, for which see [A13](bugs/restored-label-that-was-passed-on.md).
 
 ## Cost
 

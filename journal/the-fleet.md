@@ -2,6 +2,8 @@
 
 Topic: runs. Twelve sites with 30,000 customers were patched at peak on 1,000 machines, in 160 s. The run failed: it lost 0.08% of its packets, reset 4 of 900,000 sessions, and crashed a host. On one machine the fleet no longer starts.
 
+[Later runs](the-fleet-with-joined-sites.md) joined the sites' borders.
+
 ## On 1,000 machines
 
 **The question.** Do twelve sites that share VPNs stay right, and as fast as one, while all are patched at peak, through crashes and with one site cut off?
@@ -32,8 +34,8 @@ The best machines became I/O nodes, and each sent a datagram along its site's pa
 
 ### Why it failed
 
-- **The lost config and the wrong routes were the lab's mistake,** [G592](bug-lab-changes-config-unannounced.md). At four updates for each of those changes, so were 60 of the updates to the backbone.
-- **A host aborted,** which is [G591](bug-copy-meets-an-announcement.md). Both are fixed, and the fleet has not run since.
+- **The lost config and the wrong routes were the lab's mistake,** [G592](bugs/lab-changes-config-unannounced.md). At four updates for each of those changes, so were 60 of the updates to the backbone.
+- **A host aborted,** which is [G591](bugs/copy-meets-an-announcement.md). Both are fixed, and the fleet has not run since.
 - **The four resets** were of one customer in the same site, whose routers had heard nothing for 7 s. In those seconds an I/O node there had 58 to 79% of its time stolen and no idle time, and the resets came as its customers failed over.
   That it was their cause is likely. The other unexplained updates were all in that site.
 - **The loss** goes with stolen time, as in a lone site. 114 of the 324 gates were overloaded at some moment: in 45% of the seconds in which a fifth or more was stolen, and in 0.3% of those with under a tenth.
@@ -48,7 +50,7 @@ So twelve sites are about as fast as one, and no site's trouble spread to anothe
 | | after | sessions up, of 900,000 | cores: hosts, I/O nodes, controllers |
 | --- | --- | --- | --- |
 | c0158eb | 180 s | 849,000 | 13.5, 8.3, 2.5 |
-| with [G590](bug-late-hosts-fill-their-gates.md) fixed | 120 s | 514,000 | 12.8, 3.3, 3.0 |
+| with [G590](bugs/late-hosts-fill-their-gates.md) fixed | 120 s | 514,000 | 12.8, 3.3, 3.0 |
 
 **What bounds it.** One of its sites, alone on this machine, takes 3.4 to 4.1 cores, and a1e777d's takes 4.2. Twelve need over 40, where the machine on which it [once passed](what-a-site-costs.md) needed 19.
 We did not run that older code here, so how much of this is the machine's slow memory is not known. A quiet host makes 300 rounds a second, each with cold caches. Three tenths of its time go to the journals' TLS streams,

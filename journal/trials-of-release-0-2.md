@@ -24,7 +24,7 @@ The programs were c0158eb's, or up to an hour later. All ran on four cores of a 
 
 **etcd 3.5.16,** from Debian 13: the 62 cases of `daemon_test` passed, and 152 of the 153 in `tests/daemon`. One of `test_large_state.py` found no leader while it grew its site. It is meant
 to have four cores to itself, and shared them with several other sites. Run once more, alone, it passed. Its logs were not kept, so we do not know whether
-[the slow handshake](bug-slow-handshake-leaves-no-leader.md) was the cause.
+[the slow handshake](bugs/slow-handshake-leaves-no-leader.md) was the cause.
 
 **A whole patch between a BIRD and an FRR,** behind borders, with 200 pings a second. Ten of eleven runs lost no ping and no session. In the other, all three I/O nodes stood still together
 for 2.1 s, with no CPU used, and one ping of each family was lost at about that moment. No gate was moving. An I/O node [drops what has waited that long](../docs/overload.md), which fits, but we did not read
@@ -38,7 +38,7 @@ only in their folder and network namespace. No restriction of the unit got in th
 | an emulated processor with all features | The controller never led for more than a few seconds. |
 | one without AVX, and `linger_us: 10000` | The site was healthy, and a BIRD was attached and moved by the installed page. `perch patch` restarted one host by `systemctl` and drained a second. Then the site had no leader for 105 s, and our limit of 150 s ended it. The session stayed up. Steps of the nodes' loops took up to 3.9 s, and 11% of the pings to the sandbox went unanswered. |
 
-That found [the slow handshake](bug-slow-handshake-leaves-no-leader.md). The run was not repeated after the fix.
+That found [the slow handshake](bugs/slow-handshake-leaves-no-leader.md). The run was not repeated after the fix.
 
 ## Duplicates that stay
 

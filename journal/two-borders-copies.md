@@ -4,8 +4,8 @@ Topic: routes. A sandbox still infers which copy is older, under [numbered rules
 
 ## The problem
 
-[The first fix](bug-route-goes-back-in-time.md) for a slow border grew case by case, and left three wrong answers: a route [went back after 10 s](bug-route-goes-back-after-a-long-lag.md),
-[one reflector's drain hid the other's copy](bug-one-reflectors-change-hides-the-other.md), and [a returning reflector brought withdrawn routes back](bug-returning-reflector-brings-routes-back.md).
+[The first fix](bugs/route-goes-back-in-time.md) for a slow border grew case by case, and left three wrong answers: a route [went back after 10 s](bugs/route-goes-back-after-a-long-lag.md),
+[one reflector's drain hid the other's copy](bugs/one-reflectors-change-hides-the-other.md), and [a returning reflector brought withdrawn routes back](bugs/returning-reflector-brings-routes-back.md).
 The plan was to delete it, and follow one border for each RD.
 
 ## The options
@@ -56,7 +56,7 @@ Each is a weakening in the model, which fails without it.
 In a table of 300,000 routes on a busy machine, both borders' withdrawals of a route took 1.5 to 1.6 µs against 0.4 to 0.8, their changes 2.6 to 2.7 against 1.5 to 2.5, and a new route 1.1 against 0.9 to 1.1 (three runs each).
 In the simulator, with 600,000 routes and 1,500 changes a second, route delay at 99% stayed 3.1 ms. While a reflector returned it rose from 1.7 to 2.6 s, and the hosts' CPU time by 7% (one seed each; other changes lie between the builds).
 On real processes with a hold time of 9 s, an office's longer AS path took effect after 0.2 s in 0.2.1. It now took 7.5 s with one border cut off from the receiver, and 14 s with it cut off from the sender (one run each).
-If only one reflector changes a route's PE and then loses the route, while its border keeps the session, the withdrawn copy is used for up to 110 s where it was 10, [as long as its PE answers pings](bug-withdrawn-copy-outlives-its-pe.md).
+If only one reflector changes a route's PE and then loses the route, while its border keeps the session, the withdrawn copy is used for up to 110 s where it was 10, [as long as its PE answers pings](bugs/withdrawn-copy-outlives-its-pe.md).
 
 ## What no design can do
 

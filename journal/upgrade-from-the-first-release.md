@@ -22,7 +22,7 @@ Old nodes go on forwarding under new controllers, and a killed owner's shadow to
 placed, and a change with `tunnel_sources` and `remote_subnets` took effect only with the new nodes. That makes this the time to store those keys.
 
 **BFD.** In every order, routers with BFD dropped Perch's routes when it timed out, and had them back with the session. Switching BFD off
-beforehand is worse, as the reflector then loses that customer's routes too: for 1.5 s if it is [done at Perch](bug-bfd-removal-resets.md),
+beforehand is worse, as the reflector then loses that customer's routes too: for 1.5 s if it is [done at Perch](bugs/bfd-removal-resets.md),
 and for 6 s if at the routers.
 
 **Going back** took the same order, with the controllers on empty disks and a restore of the old backup. Forwarding stopped for 1.1 to 3.0 s.

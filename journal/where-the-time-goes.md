@@ -19,7 +19,7 @@ The 33 hosts are processes, and share the cores that the six I/O nodes and the l
 
 | `full-site` with one pair of borders | limit | ee1b0841, seed 82001 |
 | --- | --- | --- |
-| verdict | | [failed](bug-full-site-fails-a-drain.md): 0.7% of packets lost, and a route took 1.04 s |
+| verdict | | [failed](bugs/full-site-fails-a-drain.md): 0.7% of packets lost, and a route took 1.04 s |
 | **the start**, s | 10 | 131 |
 | half of the hosts; 90%; the last, s | | 121; 126; 127 |
 | borders' hosts up to the 90%: computing; kernel; disk; waiting for a core; asleep, % | | 62; 9; 0; 14; 15 |
@@ -87,7 +87,7 @@ A second, at daefe813 with seed 86001 and 4% of the CPU time stolen, moved 367 i
 - **The start** is still the borders' threads, which are 92% busy. A route takes them 2.5 µs in the site, and 1.2 to 1.3 [in their benchmark](what-a-border-waits-for.md).
 - **The drain** is seven times its limit, and is all the border's two copies. Fresh pages take 39% of the target's time, and replay still costs 82 to 91% of the owner's work.
 - **The gates have no slack.** One thread forwards in user space here, and all six are three quarters busy. On a machine of which a fifth was stolen, `full-site` lost 1.4 million packets at 2cf28521, most before the gates were balanced, and stalled a customer for 0.9 s.
-  With direct peering it lost 0.65 million there, and 0.2.1 5.5 million. `full-site-plain` lost half on such a machine. So a gate needs more threads or cheaper packets next, and [a better way through an overload](bug-drain-of-a-gate-overloads-the-others.md).
+  With direct peering it lost 0.65 million there, and 0.2.1 5.5 million. `full-site-plain` lost half on such a machine. So a gate needs more threads or cheaper packets next, and [a better way through an overload](bugs/drain-of-a-gate-overloads-the-others.md).
 
 ## With customers drained too, and cheaper packets
 

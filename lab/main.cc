@@ -31,7 +31,7 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   command->add_option("--forwarding", arguments.forwarding, "In place of the file's fleet.forwarding")
       ->check(CLI::IsMember({"gate", "host"}));
   command->add_option("--backbone", arguments.backbone, "In place of the file's fleet.backbone")
-      ->check(CLI::IsMember({"borders", "direct", "asbrs"}));
+      ->check(CLI::IsMember({"borders", "direct", "asbrs", "joined"}));
   command->add_option("--border-pairs", arguments.border_pairs, "In place of the file's fleet.border_pairs")
       ->check(CLI::Range(1U, kMaxBorderPairs));
   command->add_option("--foreign-rds", arguments.foreign_rds, "In place of the file's fleet.foreign_rds")

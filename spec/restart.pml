@@ -11,7 +11,7 @@
  * -DAGES=1 makes the peer another site's border, which is told when that route must go.
  * -DSHORT=n is the least that the peer lets a replacement offer.
  * -DFLAPS=1 lets a session end while the sender lives, and -DSLOW=1 lets withdrawals take long. Each breaks the promise
- * if the sender is then lost before the peer has been told: journal/bug-sender-lost-while-it-tells-a-peer.md.
+ * if the sender is then lost before the peer has been told: journal/bugs/sender-lost-while-it-tells-a-peer.md.
  *
  * -DWEAKEN=n breaks rule n, to show that the check notices.
  */

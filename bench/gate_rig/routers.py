@@ -127,7 +127,7 @@ def customer(number: int, rate_kbps: int, is_tagged: bool) -> dict[str, object]:
     config: dict[str, object] = {
         "name": f"c{number}",
         "identity": {"address": f"100.64.{128 + number // 200}.{1 + number % 200}", "mac": site.mac_of(number),
-                     "rd": f"64500:{number + 1}", "label": 100 + number},
+                     "label": 100 + number},
         "circuits": [circuit(number, side, rates[side], is_tagged) for side in site.SIDES],
         "static_routes": [{"prefix": prefix, "via": [site.router_address(number, 1)]} for prefix in site.SMALL_TABLE]}
     if number == 0:

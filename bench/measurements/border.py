@@ -25,7 +25,7 @@ def start_site(world: Any, machine: Any, customers: list[dict[str, Any]], hosts:
     machine.run("sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0"
                 " net.ipv4.conf.vx100.send_redirects=0")
     core = {"vni": 100, "switches": [machine.address], "subnet": "100.64.0.0/16", "mtu": MTU,
-            "sandbox_addresses": "100.64.128.0/17", "gateways": ["100.64.0.1"]}
+            "sandbox_addresses": "100.64.128.0/17", "gateways": ["100.64.0.1"], "remote_subnets": ["0.0.0.0/0"]}
     borders = {"addresses": BORDERS, "client_password": PASSWORD, "peers": [{"address": OUTSIDE, "vpns": "all"}],
                "internet_targets": {"table": "64500:1", "defaults": "64500:8", "customers": "64500:9"}}
     site.apply({"site": {"name": "bench", "asn": 64500, "core": core, "borders": borders}})

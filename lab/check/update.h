@@ -17,6 +17,7 @@ struct Destination {
 struct Reflection {
   Ipv4Address originator;
   Ipv4Address cluster;
+  Ipv4Address earlier_cluster;  // of a route that two have passed on
 
   bool operator==(const Reflection&) const = default;
 };

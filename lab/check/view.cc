@@ -96,8 +96,12 @@ void View::expect(bool present) {
 void View::on_route_changed(RouteIndex route, const AttributeSet& set) {
   if (audience_ == Audience::default_only || !wants(set)) return;
   bits_.edit(route, [&](Block& block, uint64_t mask) {
-    assign(block.wanted, mask, !routes_.state_of(route).withdrawn);
-    block.exact &= ~mask;
+    const RouteState state = routes_.state_of(route);
+    const auto kept = unwithdrawn_.extract(route);
+    if (state.withdrawn && (block.exact & mask) != 0 && routes_.is_far(set.origin))
+      unwithdrawn_[route] = state.variant;
+    assign(block.wanted, mask, !state.withdrawn);
+    assign(block.exact, mask, kept && state == RouteState{kept.mapped()} && (block.held & mask) != 0);
     if (!listening_ || (block.wrong() & ~block.owed & mask) == 0) return;
     block.owed |= mask;
     if (!slow_) routes_.await(route);
@@ -168,7 +172,9 @@ bool View::announce_route(Time now, RouteIndex route, const Path& path, const De
   // It is a state that the route has had, if not the one that it has now.
   const bool genuine = judged_right_ && addressed_rightly(path, destination);
   const bool exact = genuine && variant == routes_.state_of(route).variant;
-  return store(now, route, true, exact) && genuine;
+  const bool is_explained = store(now, route, true, exact) && genuine;
+  if (exact && routes_.is_far(set.origin) && routes_.state_of(route).withdrawn) unwithdrawn_[route] = variant;
+  return is_explained;
 }
 
 bool View::withdraw(Time now, const Destination& destination) {
@@ -192,6 +198,7 @@ bool View::withdraw(Time now, const Destination& destination) {
 bool View::store(Time now, RouteIndex slot, bool held, bool exact) {
   const bool owed = bits_.test(slot, &Block::owed);
   const bool was_wrong = bits_.is_wrong(slot);
+  if (!unwithdrawn_.empty()) unwithdrawn_.erase(slot);
   bits_.edit(slot, [&](Block& block, uint64_t mask) {
     block.forget(mask);
     assign(block.held, mask, held);

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "lab/check/config_watch.h"
@@ -89,6 +90,8 @@ class View {
   absl::btree_set<ShortPrefix> strays_;  // held, and in nobody's table
   std::optional<uint64_t> judged_key_;   // within one UPDATE, the attributes that were last compared
   bool judged_right_ = false;
+  // Far routes that have gone, and that it still holds. They may come back unchanged before it is told.
+  absl::btree_map<RouteIndex, Variant> unwithdrawn_;
   std::function<void(RouteIndex)> listener_;
 };
 

@@ -19,6 +19,7 @@ inline constexpr Vni kFirstCircuitVni{1000};
 constexpr Ipv4Address core_address(uint32_t site, uint32_t host) {
   return {0x64400000 + (site << 16) + host};
 }
+constexpr uint32_t site_of(Ipv4Address address) { return (address.value - core_address(0, 0).value) >> 16; }
 inline constexpr uint32_t kFirstSandboxHost = 0x8001;
 
 constexpr Ipv4Address reflector_address(uint32_t site, PeerIndex reflector) {
@@ -76,8 +77,12 @@ constexpr uint32_t first_target_of_asbrs(uint32_t shard) { return (1 + shard) * 
 inline uint32_t target_number(const CustomerPlan& customer) {
   return (customer.behind_asbrs ? first_target_of_asbrs(customer.shard) : 0) + 1 + customer.vpn.front();
 }
-inline uint32_t distinguisher_number(const CustomerPlan& customer) { return 1 + customer.index; }
-inline uint32_t sandbox_label(const CustomerPlan& customer) { return 1000 + customer.index; }
+// Beyond those that any of the lab's sites gives its borders, which are from 4,095 times its number on.
+inline uint32_t sandbox_label(const CustomerPlan& customer) { return 200'000 + customer.index; }
+// From the range of its site's number, which every release takes without being told that it is free.
+inline uint32_t distinguisher_number(const CustomerPlan& customer) {
+  return 1U << 31 | customer.name.site << 23 | (1 + customer.index);
+}
 
 // Those of the far PE, which the reflectors stand for.
 inline uint32_t backbone_distinguisher_number(const CustomerPlan& customer) {

@@ -127,11 +127,27 @@ json borders(const Plan& plan, uint32_t site) {
                                   {"border", number == 0 ? "a" : "b"},
                                   {"vpns", "all"}});
     }
+    for (uint32_t far = 0; plan.has_joined_sites() && far < plan.scenario().fleet.sites; ++far) {
+      for (uint32_t border = number; far != site && border < plan.borders(); border += kBorders) {
+        borders["peers"].push_back({{"address", to_string(border_address(far, border))},
+                                    {"role", "site"},
+                                    {"border", number == 0 ? "a" : "b"}});
+      }
+    }
     if (plan.scenario().fleet.foreign_rds == 0) continue;
     borders["peers"].push_back({{"address", to_string(foreign_reflector_address(site, number))},
                                 {"border", number == 0 ? "a" : "b"}});
   }
   return borders;
+}
+
+json remote_subnets(const Plan& plan, uint32_t site) {
+  if (!plan.has_joined_sites()) return json::array({"0.0.0.0/0"});
+  json subnets;
+  for (uint32_t far = 0; far < plan.scenario().fleet.sites; ++far) {
+    if (far != site) subnets.push_back(fmt::format("{}/16", core_address(far, 0)));
+  }
+  return subnets;
 }
 
 }  // namespace
@@ -159,6 +175,7 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
                   {"subnet", fmt::format("{}/16", core_address(site, 0))},
                   {"sandbox_addresses", fmt::format("{}/17", core_address(site, kFirstSandboxHost - 1))},
                   {"gateways", reflectors},
+                  {"remote_subnets", remote_subnets(plan, site)},
                   {"mtu", std::max<size_t>(kJumboMtu, circuit_mtu(plan) + wire::kMplsInUdpBytes)}};
   json config{{"name", fmt::format("site-{}", site)},
               {"number", site},

@@ -153,6 +153,10 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
     std::ranges::copy(differences.expectations, std::back_inserter(scenario_.expectations));
   }
   assign_shards();
+  for (uint32_t site = 0; site < scenario_.fleet.sites; ++site) {
+    const auto members = customers_in(site);
+    first_shards_.push_back(members.empty() ? 0 : std::ranges::min(members, {}, &CustomerPlan::shard).shard);
+  }
 }
 
 uint32_t Plan::shards_wanted(const Scenario& scenario) {

@@ -14,8 +14,10 @@ using CustomerIndex = uint32_t;
 // A customer's peers are numbered with the reflectors first and then its routers.
 using PeerIndex = uint32_t;
 
-// Stands for the session between an ASBR and the border of the other number.
+// Plus an ASBR's number, it stands for the session between that ASBR and the border of the other number.
 inline constexpr PeerIndex kBetweenNumbers = UINT16_MAX;
+// For one between two sites' borders.
+inline constexpr PeerIndex kBetweenSites = kBetweenNumbers - 1;
 
 constexpr bool is_reflector(PeerIndex peer) { return peer < kReflectors; }
 
@@ -101,6 +103,7 @@ class Plan {
   }
   [[nodiscard]] CustomerIndex index_of(CustomerName name) const;
   [[nodiscard]] bool serves(uint32_t shard, uint32_t site) const;
+  [[nodiscard]] uint32_t first_shard_of(uint32_t site) const { return first_shards_[site]; }
   [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }
   // In the records of where sandboxes are, the borders follow the customers.
   [[nodiscard]] CustomerIndex border_index(uint32_t site, uint32_t border) const {
@@ -108,6 +111,9 @@ class Plan {
   }
   [[nodiscard]] bool has_borders() const { return scenario_.fleet.backbone != Backbone::direct; }
   [[nodiscard]] bool has_asbrs() const { return scenario_.fleet.backbone == Backbone::asbrs; }
+  [[nodiscard]] bool has_joined_sites() const {
+    return scenario_.fleet.backbone == Backbone::joined && scenario_.fleet.sites > 1;
+  }
   // These two, in each site.
   [[nodiscard]] uint32_t border_pairs() const { return has_borders() ? scenario_.fleet.border_pairs : 0; }
   [[nodiscard]] uint32_t borders() const { return border_pairs() * kBorders; }
@@ -125,6 +131,7 @@ class Plan {
   uint32_t shards_;
   std::vector<uint32_t> group_starts_;  // within a site, and one past the last
   std::vector<CustomerPlan> customers_;
+  std::vector<uint32_t> first_shards_;  // that serve each site
 };
 
 }  // namespace perch::lab

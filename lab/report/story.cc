@@ -436,7 +436,8 @@ bool Story::is_excused(Duration moment) const {
 }
 
 bool Story::is_reset_excused(Duration moment, std::optional<PeerIndex> peer) const {
-  if (peer == kBetweenNumbers) return is_reset_excused(moment, 0) || is_reset_excused(moment, 1);
+  if (peer == kBetweenSites) return any_holds(joined_reset_excuses, moment);
+  if (peer >= kBetweenNumbers) return any_holds(second_session_excuses.at(*peer - kBetweenNumbers), moment);
   return any_holds(reset_excuses, moment) ||
          (peer && is_reflector(*peer) && any_holds(backbone_reset_excuses.at(*peer), moment));
 }
@@ -459,21 +460,27 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
 
   std::vector<Story> stories;
   for (Teller& teller : tellers) stories.push_back(teller.tell());
+  std::vector<Span> of_any_border;
   // A border is held to the same rules as a customer. No fault of its excuses a lost packet.
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site) {
     for (uint32_t index = 0; index < plan.borders(); ++index) {
       const PeerIndex number = index % kBorders;
       const CustomerPlan border{
           .index = plan.border_index(site, index), .name = {.site = site}, .hold_s = plan.scenario().hold_s};
-      const std::vector<Span> excuses =
-          Teller(border, plan.scenario(), evidence.history).reset_excuses(number);
+      const auto excuses_toward = [&](PeerIndex reflector) {
+        return Teller(border, plan.scenario(), evidence.history).reset_excuses(reflector);
+      };
+      const std::vector<Span> excuses = excuses_toward(number), toward_other = excuses_toward(1 - number);
+      std::ranges::copy(excuses, std::back_inserter(of_any_border));
       for (const CustomerPlan& customer : plan.customers_in(site)) {
         if (customer.border(number) != index) continue;
-        std::ranges::copy(excuses,
-                          std::back_inserter(stories[customer.index].backbone_reset_excuses.at(number)));
+        Story& story = stories[customer.index];
+        std::ranges::copy(excuses, std::back_inserter(story.backbone_reset_excuses.at(number)));
+        story.second_session_excuses.at(1 - number) = toward_other;
       }
     }
   }
+  for (Story& story : stories) story.joined_reset_excuses = of_any_border;
   return stories;
 }
 

@@ -32,6 +32,9 @@ struct Story {
   std::vector<Span> reset_excuses;
   // For its session to one reflector alone, or through that one's border.
   std::array<std::vector<Span>, kReflectors> backbone_reset_excuses;
+  // For one ASBR's session to the border of the other number.
+  std::array<std::vector<Span>, kReflectors> second_session_excuses;
+  std::vector<Span> joined_reset_excuses;             // by the faults of any site's borders
   std::vector<Span> failovers;                        // in which a reset would be put down to one
   std::map<ConfigVersion, Duration> changes_skipped;  // for no reason; with when each was acknowledged
   std::vector<PlannedMove> moves;

@@ -37,7 +37,7 @@ FleetSpec parse_fleet(const Value& value) {
   if (const Value* forwarding = fields.find("forwarding"))
     fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";
   if (const Value* backbone = fields.find("backbone"))
-    fleet.backbone = backbone->choice<Backbone>({"direct", "borders", "asbrs"});
+    fleet.backbone = backbone->choice<Backbone>({"direct", "borders", "asbrs", "joined"});
   fields.read("border_pairs", fleet.border_pairs, 1, kMaxBorderPairs);
   fields.read("foreign_rds", fleet.foreign_rds, 0, kMaxRoutes);
   return fleet;

@@ -14,11 +14,12 @@ namespace perch::lab {
 enum class IoPort : uint8_t { udp, xdp };
 
 // With whom the sandboxes peer: the lab's reflectors, or their site's borders. With `asbrs`, those reflectors
-// are the ASBRs of an MPLS core.
-enum class Backbone : uint8_t { direct, borders, asbrs };
+// are the ASBRs of an MPLS core. With `joined`, the sites' borders peer with each other too.
+enum class Backbone : uint8_t { direct, borders, asbrs, joined };
 
 // For a word that has been checked.
 inline Backbone backbone_named(std::string_view word) {
+  if (word == "joined") return Backbone::joined;
   return word == "direct" ? Backbone::direct : word == "asbrs" ? Backbone::asbrs : Backbone::borders;
 }
 

@@ -175,7 +175,8 @@ void SecondSession::on_down(Time now, Ending /*ending*/, std::string_view why) {
     member.is_waiting = false;
   }
   first_.spokesman().count_reset(
-      now, kBetweenNumbers, fmt::format("{} toward {}, {}", peer_name(asbr_), border_name(border_), why));
+      now, kBetweenNumbers + asbr_,
+      fmt::format("{} toward {}, {}", peer_name(asbr_), border_name(border_), why));
 }
 
 }  // namespace perch::lab

@@ -18,6 +18,7 @@ Customer::Customer(ShardContext& context, const CustomerPlan& plan)
   for (PeerIndex peer = 0; peer < plan.peers(); ++peer)
     peers_.emplace_back(std::make_unique<Peer>(context, *this, peer))->view().expect(present_);
   if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(context, *this);
+  if (mesh_ && context.plan.has_joined_sites()) far_routes_ = std::make_unique<FarRoutes>(context, *this);
 }
 
 void Customer::learn_gate(Time arrived, PeerIndex peer, Endpoint gate) {
@@ -35,6 +36,7 @@ void Customer::change(Time now, RouteIndex route, RouteState state, bool timed) 
   routes_.change(now, route, state, timed);
   for (const auto& peer : peers_) peer->view().on_route_changed(route, set);
   if (routes_.is_own(set.origin)) return peers_[set.origin.peer]->originate(route);
+  if (far_routes_ && routes_.is_far(set.origin)) return;
   for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) peers_[reflector]->originate(route);
 }
 
@@ -64,9 +66,7 @@ void Customer::count_reset(Time now, PeerIndex peer, std::string_view why) {
   ++sessions_lost_;
   context_.recorder.incident(
       Incident::Kind::session_reset, plan_.index, now,
-      [&] {
-        return peer == kBetweenNumbers ? std::string(why) : fmt::format("{}: {}", peer_name(peer), why);
-      },
+      [&] { return peer >= kBetweenSites ? std::string(why) : fmt::format("{}: {}", peer_name(peer), why); },
       1, peer);
 }
 
@@ -149,14 +149,19 @@ void Customer::add_progress(Progress& progress) const {
   for (const auto& peer : peers_) progress.routes_awaited += peer->running() ? peer->view().differences() : 0;
   if (mesh_) progress.routes_awaited += mesh_->backlog();
   if (!present_) return;
+  const uint64_t far_routes_awaited = far_routes_ ? far_routes_->differences() : 0;
+  progress.routes_awaited += far_routes_awaited;
   progress.sessions += peers_.size();
   progress.established += static_cast<uint64_t>(std::ranges::count_if(peers_, &Peer::established));
   progress.sessions_lost += sessions_lost_;
   progress.hold_expiries += hold_expiries_;
   progress.routes += plan_.routes;
   progress.configs_awaited += config_.awaited();
-  if (converged()) return;
+  if (converged() && (far_routes_awaited == 0 || context_.recorder.started())) return;
   progress.unconverged.push_back(plan_.index);
+  if (progress.example.empty() && converged())
+    progress.example =
+        fmt::format("{}: its borders have yet to send it the other sites' routes", plan_.local_name);
   const auto waiting = std::ranges::find_if_not(peers_, &Peer::converged);
   if (progress.example.empty() && waiting != peers_.end()) {
     progress.example = fmt::format("{}: {}", plan_.local_name, (*waiting)->describe_wait());
@@ -165,6 +170,7 @@ void Customer::add_progress(Progress& progress) const {
 
 void Customer::finish(Time now) {
   config_.finish(now);
+  if (far_routes_) far_routes_->finish(now);
   for (const auto& peer : peers_) peer->finish(now);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "lab/check/gate_watch.h"
+#include "lab/speakers/far_routes.h"
 #include "lab/speakers/mesh.h"
 #include "lab/speakers/peer.h"
 
@@ -77,7 +78,8 @@ class Customer {
   [[nodiscard]] bool lapsed(PeerIndex peer, Time at) const;
   [[nodiscard]] bool is_lapse_in_doubt(Time at) const;
 
-  Mesh* mesh() { return mesh_.get(); }  // null unless its VPN spans sites
+  Mesh* mesh() { return mesh_.get(); }                   // null unless its VPN spans sites
+  FarRoutes* far_routes() { return far_routes_.get(); }  // and their borders are joined
   Routes& routes() { return routes_; }
   ConfigWatch& config() { return config_; }
   Peer& peer(PeerIndex index) { return *peers_[index]; }
@@ -104,6 +106,7 @@ class Customer {
   ConfigWatch config_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unique_ptr<Mesh> mesh_;
+  std::unique_ptr<FarRoutes> far_routes_;
   std::vector<Time> gate_learned_at_;  // by peer
   std::vector<bool> peer_converged_;   // as of each one's last turn
   size_t converged_peers_ = 0;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kBytesPerTurn = 16 << 10;
 
-constexpr uint32_t kFirstNumber = 100'000'000;  // of RDs and targets; above all the customers'
+constexpr uint32_t kFirstNumber = 100'000'000;  // of RDs and targets; apart from the customers'
 constexpr uint32_t kOfficesInAVpn = 6;
 constexpr uint32_t kRoutesOfAnOffice = 4;
 

@@ -112,9 +112,13 @@ size_t Mesh::tell(Time now, Namesake& far) {
 void Mesh::on_frame(Time now, const TrunkFrame& frame) {
   Namesake* far = namesake(frame.from);
   if (far == nullptr) return;
+  FarRoutes* joined = customer_.far_routes();
   for (const auto& [route, state] : far->trunk.on_frame(now, frame)) {
-    if (route < told_.size() && customer_.routes().is_far(origin_of(route))) learn(route, state);
+    if (route >= told_.size() || !customer_.routes().is_far(origin_of(route))) continue;
+    joined != nullptr ? joined->on_told(now, route, state) : learn(route, state);
   }
+  if (joined != nullptr && frame.kind == TrunkFrame::Kind::acknowledgement)
+    joined->on_acknowledged(now, context_.plan.customer(far->index).member());
   if (frame.kind != TrunkFrame::Kind::packet) context_.schedule.wake(*this);
 }
 

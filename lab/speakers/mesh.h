@@ -6,6 +6,8 @@
 // Inward: what those tell becomes a change to the member's own model, which its reflectors then announce or
 // withdraw like any other. So do the withdrawals when a trunk's hold timer expires. Each member is thus
 // checked against what its own site knows, by one clock, and as strictly while the site is cut off.
+// Where the sites' borders are joined they carry the routes, and what is told only checks them
+// (far_routes.h).
 
 #include <deque>
 

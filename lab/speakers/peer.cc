@@ -135,6 +135,7 @@ void Peer::on_client_segment(Time now, ClientWatch::Sender sender, const wire::I
     relayed_->on_read_by_border(now, session_.acknowledged() - session_.tcp().unread_by_peer());
   if (sender == ClientWatch::Sender::border) {
     relayed_->on_border_segment(*segment);
+    if (FarRoutes* far = customer_.far_routes()) far->on_segment(now, index_, *segment);
   } else {
     relayed_->on_client_segment(*segment);
   }
@@ -186,6 +187,12 @@ void Peer::originate(RouteIndex route) {
     if (client_) relayed_->add(customer_.routes().last_change(route)->sent, route);
   }
   advertise(route);
+}
+
+void Peer::on_relayed(Time now, RouteIndex route) {
+  if (!established()) return;
+  customer_.routes().await_reading(route);
+  relayed_->add_relayed(now, customer_.routes().last_change(route)->sent, route);
 }
 
 bool Peer::has_told_other_border() const {

@@ -46,6 +46,8 @@ class Peer final : public Scheduled, public SessionUser {
   // The first is for a route that has changed, the second for one that a reflector has only now learned.
   void originate(RouteIndex route);
   void advertise(RouteIndex route);
+  // Its border has just sent the sandbox the last change to another site's route.
+  void on_relayed(Time now, RouteIndex route);
   void set_running(Time now, Running running);
   void read_at_full_speed();
   void finish(Time now);

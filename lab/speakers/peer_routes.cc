@@ -124,6 +124,7 @@ void Peer::follow_client(Time now) {
     customer_.count_reset(now, index_, news.ending);
     customer_.on_session_lost(now, index_);
   }
+  if (FarRoutes* far = customer_.far_routes()) far->on_session(now, index_, client_->established());
   if (news.has_come_up) solicit();
   if (client_stale_since_ != kNever && (client_->has_sent_table() || !view_.holds_any()))
     note_staleness(std::exchange(client_stale_since_, kNever), now);

@@ -20,6 +20,8 @@ class RelayedChanges {
   explicit RelayedChanges(Duration hold_time) : hold_time_(hold_time) {}
 
   void add(Time sent, RouteIndex route) { at_border_.push_back({route, sent}); }
+  // For one from another site, which is in what the border has sent already.
+  void add_relayed(Time now, Time sent, RouteIndex route) { pass_on(now, {route, sent}); }
   void clear() {
     at_border_.clear();
     undelivered_.clear();
@@ -33,13 +35,8 @@ class RelayedChanges {
 
   void on_read_by_border(Time now, uint64_t end) {
     const size_t waiting = static_cast<size_t>(sent_ - acknowledged_) + largest_window_ - window_;
-    for (; !at_border_.empty() && at_border_.front().end <= end; at_border_.pop_front()) {
-      Change change = at_border_.front();
-      unread_.add(change.sent, change.route);
-      change.end = sent_;
-      change.due = std::min(now + hold_time_, change.sent + UnreadChanges::kLongestExcuse);
-      undelivered_.push_back(change);
-    }
+    for (; !at_border_.empty() && at_border_.front().end <= end; at_border_.pop_front())
+      pass_on(now, at_border_.front());
     unread_.on_written(0, /*with_all=*/waiting < largest_window_ / 2);
   }
 
@@ -87,6 +84,13 @@ class RelayedChanges {
     uint64_t end = kUnwritten;  // in the reflector's stream, and then in the border's
     Time due = kNever;          // even if it is still undelivered
   };
+
+  void pass_on(Time now, Change change) {
+    unread_.add(change.sent, change.route);
+    change.end = sent_;
+    change.due = std::min(now + hold_time_, change.sent + UnreadChanges::kLongestExcuse);
+    undelivered_.push_back(change);
+  }
 
   Duration hold_time_;
   std::deque<Change> at_border_;

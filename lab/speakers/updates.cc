@@ -191,6 +191,7 @@ bool read_attribute(Code code, Reader& in, Safi safi, Update& update) {
       return true;
     case Code::cluster_list:
       update.path.reflection.cluster = {in.u32()};
+      if (!in.empty()) update.path.reflection.earlier_cluster = {in.u32()};
       return in.empty();
     case Code::mp_reach:
       read_mp_reach(in, safi, update);
@@ -343,7 +344,10 @@ void encode_announcement(Buffer& buffer, Safi safi, const Path& path, std::optio
       write_path(buffer, path, plain);
       if (reflection) {
         write_number(buffer, Code::originator_id, reflection->originator.value);
-        write_number(buffer, Code::cluster_list, reflection->cluster.value);
+        write_attribute(buffer, Code::cluster_list, [&] {
+          out.u32(reflection->cluster.value);
+          if (reflection->earlier_cluster.value != 0) out.u32(reflection->earlier_cluster.value);
+        });
       }
       if (!plain)
         write_attribute(buffer, Code::mp_reach,

@@ -14,6 +14,10 @@ inline constexpr Duration kTick = 500us;
 
 class Pacer {
  public:
+  Pacer() = default;
+  // Up to `always_owed` events are made up for, however long they are overdue.
+  explicit Pacer(uint32_t always_owed) : always_owed_(always_owed) {}
+
   void set_rate(Time now, double per_s) {
     if (per_s_ == 0) last_ = now;
     per_s_ = per_s;
@@ -25,7 +29,8 @@ class Pacer {
     if (now < next_deadline()) return 0;
     due_ += per_s_ * to_seconds(now - last_);
     last_ = now;
-    const double excess = std::floor(std::max(0.0, due_ - 1 - per_s_ * kMaxLagSeconds));
+    const double most_owed = std::max<double>(always_owed_, per_s_ * kMaxLagSeconds);
+    const double excess = std::floor(std::max(0.0, due_ - 1 - most_owed));
     skipped += static_cast<uint64_t>(excess);
     const auto taken = static_cast<uint32_t>(std::min<double>(due_ - excess, most));
     due_ -= excess + taken;
@@ -39,6 +44,7 @@ class Pacer {
   [[nodiscard]] bool running() const { return per_s_ > 0; }
 
  private:
+  uint32_t always_owed_ = 0;
   double per_s_ = 0;
   double due_ = 0;
   Time last_{};

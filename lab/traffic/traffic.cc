@@ -10,6 +10,10 @@ constexpr uint32_t kMaxBurst = 512;
 constexpr uint32_t kSentTogether = 16;
 constexpr int kProbeAttempts = 4;
 
+// What the lab missed while it stood still is sent late, unless that would be a burst that overloads a gate
+// by itself. This many packets are not.
+constexpr uint32_t kHarmlessBurst = 4096;
+
 // Two seconds of packets pile up behind one that is lost. To close them at once would make those that are
 // sent next, and stamped already, look stalled.
 constexpr size_t kMostClosed = 2 * kMaxBurst;
@@ -44,7 +48,8 @@ Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>&
       switches_(switches),
       recorder_(recorder),
       ledger_(plan, *this, recorder),
-      random_{mix(mix(plan.scenario().seed + 2) + shard)} {}
+      random_{mix(mix(plan.scenario().seed + 2) + shard)},
+      pacer_(kHarmlessBurst) {}
 
 void Traffic::set_load(Time now, double pps, Lottery customers) {
   lottery_ = std::move(customers);
@@ -65,6 +70,7 @@ void Traffic::probe(Customer& customer, bool on) {
 }
 
 void Traffic::stop(Time now) {
+  if (now > pacer_.next_deadline()) send_due(now, kHarmlessBurst);
   pacer_.set_rate(now, pps_ = 0);
   probes_.clear();
 }
@@ -74,7 +80,11 @@ void Traffic::poll(Time now) {
   if (now >= closed_at_ + kClosingInterval && ledger_.close(now, kMostClosed)) closed_at_ = now;
   send_probes(now);
   pacer_.set_rate(now, pps_ * ramped(now));
-  uint32_t due = pacer_.take(now, kMaxBurst, recorder_.lab().load_skipped);
+  send_due(now, kMaxBurst);
+}
+
+void Traffic::send_due(Time now, uint32_t most) {
+  uint32_t due = pacer_.take(now, most, recorder_.lab().load_skipped);
   for (; due >= kSentTogether; due -= kSentTogether) send_group(now);
   for (; due > 0; --due) send_load(now, lottery_.draw(random_));
 }

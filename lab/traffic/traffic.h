@@ -47,6 +47,7 @@ class Traffic final : private Witness {
 
   [[nodiscard]] double ramped(Time now) const;
   void send_probes(Time now);
+  void send_due(Time now, uint32_t most);
   void send_group(Time now);
   void send_load(Time now, Customer& customer);
   bool send(Time now, Customer& customer, Direction direction, PacketKind kind);

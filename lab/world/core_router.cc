@@ -32,11 +32,9 @@ CoreRouter::CoreRouter(ShardContext& context, const std::vector<Customer*>& cust
       number_(number),
       to_borders_(context.plan.borders(), Link(*context.switches[SwitchId{site, switch_of(number)}.index()],
                                                {{kCoreVni}, peer_mac(number)})) {
-  uint32_t first = 0;
-  while (first < context.plan.shards() && !context.plan.serves(first, site)) ++first;
   for (uint32_t pair = 0; pair < context.plan.border_pairs(); ++pair) {
     reflectors_.emplace_back(context, customers, site, shard, pair * kBorders + number);
-    if (shard == first && context.plan.scenario().fleet.foreign_rds != 0)
+    if (shard == context.plan.first_shard_of(site) && context.plan.scenario().fleet.foreign_rds != 0)
       foreign_.emplace_back(context, site, number, reflectors_.back());
   }
 }
@@ -63,6 +61,7 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
   if (frame.type == wire::EtherType::mpls) return answer_labelled_ping(frame);
   const auto packet = wire::parse_ip(frame);
   const bool is_for_gateway = frame.destination == peer_mac(number_);
+  if (packet && is_for_gateway && forward_between_sites(now, from, frame, *packet)) return true;
   // The members of a VPN probe each other.
   if (packet && packet->protocol == wire::Protocol::icmp && is_for_gateway)
     return forward_to_sandbox(now, std::nullopt, *packet);
@@ -88,16 +87,50 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
   const auto border = border_at(packet->destination.v4());
   if (!border || !is_for_gateway || sender == nullptr) return border.has_value();
   sender->peer(*border % kBorders).on_client_segment(now, ClientWatch::Sender::client, *packet);
-  send_on(to_borders_[*border], *packet);
-  if (to_borders_[*border].knows_gate()) return true;
-  for (const Endpoint io_node : sender->io_nodes()) {
-    Link branch = to_borders_[*border];
+  forward_to_border(*border, *packet);
+  return true;
+}
+
+void CoreRouter::forward_to_border(uint32_t border, const wire::IpPacket& packet) {
+  send_on(to_borders_[border], packet);
+  if (to_borders_[border].knows_gate()) return;
+  for (const Endpoint io_node : context_.underlay[site_].io_nodes) {
+    Link branch = to_borders_[border];
     branch.learn(io_node);
     send_arp(branch, MacAddress::broadcast(),
              {.sender_mac = peer_mac(number_),
               .sender = reflector_address(site_, number_),
-              .target = packet->destination.v4()});
+              .target = packet.destination.v4()});
   }
+}
+
+// Tunnels are left to the inlet, which checks their packets.
+bool CoreRouter::forward_between_sites(Time now, Endpoint from, const wire::EthernetFrame& frame,
+                                       const wire::IpPacket& packet) {
+  const Plan& plan = context_.plan;
+  if (!plan.has_joined_sites() || packet.protocol == wire::Protocol::udp ||
+      packet.source.family != Family::ipv4)
+    return false;
+  const uint32_t to = site_of(packet.destination.v4());
+  if (to >= plan.scenario().fleet.sites) return false;
+  if (to == site_) {
+    if (links_ == nullptr || site_of(packet.source.v4()) == site_ ||
+        site_of(packet.source.v4()) >= plan.scenario().fleet.sites)
+      return false;
+    if (packet.protocol == SiteLinks::kGreeting) links_->on_greeting(now, packet);
+    const auto border = border_at(packet.destination.v4());
+    if (!border) return packet.protocol == SiteLinks::kGreeting;
+    if (packet.protocol == wire::Protocol::tcp) links_->on_segment(now, packet);
+    forward_to_border(*border, packet);
+    return true;
+  }
+  const auto border = border_at(packet.source.v4());
+  if (border && !peer_with_mac(frame.source)) learn(*border, from, frame.source);
+  const uint32_t in_site = packet.destination.v4().value - core_address(to, kFirstSandboxHost).value;
+  const uint32_t next_site = in_site < plan.customers_per_site() || links_ != nullptr ? to : site_;
+  const uint32_t next_shard = in_site < plan.customers_per_site() ? plan.customers_in(to)[in_site].shard
+                                                                  : plan.first_shard_of(next_site);
+  send_on(SiteLinks::link_to(context_, site_, next_site, next_shard, number_), packet);
   return true;
 }
 

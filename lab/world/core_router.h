@@ -8,6 +8,7 @@
 
 #include "lab/speakers/backbone_reflector.h"
 #include "lab/speakers/foreign_reflector.h"
+#include "lab/world/site_links.h"
 #include "wire/arp.h"
 
 namespace perch::lab {
@@ -19,6 +20,9 @@ class CoreRouter {
 
   // False unless the frame is from a border or for one. `sender` is null unless it is one of this shard's.
   bool on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender);
+
+  // In the first shard that serves a site whose borders are joined to others.
+  void join(SiteLinks& links) { links_ = &links; }
 
   BackboneReflector& reflector(uint32_t pair) { return reflectors_[pair]; }
 
@@ -32,6 +36,10 @@ class CoreRouter {
   bool answer_for_asbr(Endpoint from, const wire::Arp& arp);
   // From that border, or else from another sandbox. False unless it is for one of the site's.
   bool forward_to_sandbox(Time now, std::optional<uint32_t> border, const wire::IpPacket& packet);
+  void forward_to_border(uint32_t border, const wire::IpPacket& packet);
+  // False unless it is from another site's gateway or border, or for anybody in another site.
+  bool forward_between_sites(Time now, Endpoint from, const wire::EthernetFrame& frame,
+                             const wire::IpPacket& packet);
 
   ShardContext& context_;
   const std::vector<Customer*>& customers_;
@@ -41,6 +49,7 @@ class CoreRouter {
   std::deque<BackboneReflector> reflectors_;  // by pair
   std::deque<ForeignReflector> foreign_;      // likewise, in the first shard that serves the site
   std::vector<Link> to_borders_;              // from the gateway's MAC
+  SiteLinks* links_ = nullptr;
 };
 
 }  // namespace perch::lab

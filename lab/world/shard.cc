@@ -45,6 +45,13 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
     if (customer.shard == number)
       customers_[customer.index] = own_.emplace_back(std::make_unique<Customer>(context_, customer)).get();
   }
+  for (uint32_t site = 0; plan.has_joined_sites() && site < plan.scenario().fleet.sites; ++site) {
+    if (plan.first_shard_of(site) != number || !plan.serves(number, site)) continue;
+    SiteLinks& links =
+        site_links_.emplace_back(context_, site, context_.reflectors[site * plan.borders()]->spokesman());
+    for (PeerIndex router = 0; router < kReflectors; ++router)
+      core_routers_[site * kReflectors + router].join(links);
+  }
 }
 
 // Roles that have one endpoint share one switch.

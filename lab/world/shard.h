@@ -71,6 +71,7 @@ class Shard {
   Recorder recorder_;
   ShardContext context_;
   std::deque<CoreRouter> core_routers_;  // by site and number, if the sites have borders
+  std::deque<SiteLinks> site_links_;
   std::vector<std::unique_ptr<Customer>> own_;
   std::vector<Customer*> customers_;  // by index; null for other shards'
   std::vector<bool> present_;         // of every shard's

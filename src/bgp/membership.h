@@ -35,6 +35,7 @@ enum class Notice : uint16_t {
   restarting,    // between a site's borders; it stands until it is withdrawn
   lost_asbr,     // to a client; likewise
   quiet_client,  // to a client: one of a list, which ends with the address zero; see bgp/vouching.h
+  early_loss,    // between a site's borders, right after lost_peer; see border/sibling.h
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

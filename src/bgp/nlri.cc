@@ -23,7 +23,7 @@ bool is_filler(uint32_t field) { return field == 0x800000 || field == 0; }
 // How many labels an NLRI of `bits` has; zero if no number fits. By RFC 8277, 2.2 it has one, whose
 // bottom-of-stack bit may be clear. But reflectors also pass on the stacks of RFC 3107, which only that bit
 // ends. So of the readings that leave a valid prefix length, we prefer one whose RD has a known type, then
-// one that ends at the bit, and then the shortest. See journal/bug-unusable-vpn-routes.md.
+// one that ends at the bit, and then the shortest. See journal/bugs/unusable-vpn-routes.md.
 int count_labels(Reader in, int bits, Family family, NlriList::Use use) {
   int best = 0;
   std::pair<bool, bool> best_rank;

@@ -4,6 +4,7 @@
 #include "config/asbrs.h"
 #include "config/edge_checks.h"
 #include "config/internet.h"
+#include "config/remote_pes.h"
 
 namespace perch::bgp {
 namespace {
@@ -148,12 +149,15 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
     // Our own AS in the path is no loop here: a hub site may have passed the route back to the backbone.
     const config::Vpn& vpn = router().customer.vpn;
     const config::Core& core = router().site.core;
-    return {.policy = vpn_policy(table, vpn.import_policy),
+    const routing::Policy policy = vpn_policy(table, vpn.import_policy);
+    const bool heeds_names = std::ranges::any_of(policy.definition().terms, config::matches_tenants);
+    return {.policy = policy,
             .targets = imported_targets(router()),
             .tenancy = routing::Shared(routing::Tenancy::of(router().customer)),
             .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt,
             .public_routes = {router().customer.internet != config::Internet::gateway},
-            .asbrs = asbr_imports(router())};
+            .asbrs = asbr_imports(router()),
+            .sandbox_pools = heeds_names ? config::sandbox_pools(core) : std::vector<Prefix>()};
   }
   const config::Neighbour neighbour = this->neighbour();
   routing::ImportRules rules{.policy = table.policy(neighbour.import_policy),

@@ -7,7 +7,7 @@
 // - one of the sandbox's marks, which FRR and GoBGP lose when they remove a route target;
 // - the sandbox's RD, by which the route is also sent to any stranger that has the same one.
 //
-// A sandbox sends none, and keeps none. See journal/bug-new-export-target-withdraws-all-routes.md.
+// A sandbox sends none, and keeps none. See journal/bugs/new-export-target-withdraws-all-routes.md.
 
 #include "routing/attributes.h"
 

@@ -35,6 +35,7 @@ Border::Border(std::shared_ptr<const config::Packed> config, uint64_t seed)
 }
 
 PeerContext Border::context_at(Time now) {
+  const bool lacks_a_peer = awaited_clients_ != 0 || relays_stale_routes_;
   return {now,
           config_->outline(),
           id_,
@@ -44,11 +45,13 @@ PeerContext Border::context_at(Time now) {
           restart_,
           random_,
           history_,
+          deliveries_,
           has_dropped_copies_,
           named_senders_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
           relays_stale_routes_,
-          !sibling_.is_settled(now) && (awaited_clients_ != 0 || relays_stale_routes_),
+          lacks_a_peer && !sibling_.is_settled(now),
+          lacks_a_peer && !sibling_.is_steady(now),
           lost_asbrs_};
 }
 
@@ -378,6 +381,7 @@ void Border::conclude(Time now) {
   // even for the change that brings the site's first `internet_targets`.
   rib_.watch(running_ && site().borders ? std::optional(config::kClaimTarget) : std::nullopt);
   if (rib_.has_news()) pass_on_news(now);
+  follow_deliveries(now);
   consult_sibling(now);
   if (sibling_.take_joined_change() || has_outside_changed_) review_joined_sites(now);
   if (now >= refresh_reflectors_at_) refresh_reflectors(now);
@@ -460,8 +464,9 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
     ++sessions_lost_;
     next_to_tell_ = Ipv4Address{};  // even if none of its routes are kept; see rule 10 of rules.md
   }
-  has_outside_changed_ |= before.is_stale != status.is_stale || before.is_in_step != status.is_in_step ||
-                          before.is_joined != status.is_joined || before.is_doubted != status.is_doubted;
+  has_outside_changed_ |= before.is_up != status.is_up || before.is_stale != status.is_stale ||
+                          before.is_in_step != status.is_in_step || before.is_joined != status.is_joined ||
+                          before.is_doubted != status.is_doubted;
 }
 
 }  // namespace perch::border

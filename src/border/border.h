@@ -179,7 +179,8 @@ class Border {
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
                      reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
     archive(arrivals_);
-    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, roll_call_, unanswered_pings_, ping_at_);
+    archive.advisory(lost_asbrs_, next_to_tell_of_asbrs_, roll_call_, unanswered_pings_, ping_at_,
+                     deliveries_);
   }
 
   bool finish_loading(bool is_sound);
@@ -223,6 +224,7 @@ class Border {
   // border_losses.cc
   void flush_outvoted_reflectors();
   [[nodiscard]] bool may_have_just_returned(Time now) const;
+  void follow_deliveries(Time now);
   void consult_sibling(Time now);
   void answer_about_client(Time now, Ipv4Address address);
   [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;
@@ -291,6 +293,7 @@ class Border {
   Time ping_at_ = kNever;
   RollCall roll_call_;
   std::optional<Ipv4Address> next_to_tell_of_asbrs_;  // while some clients have yet to hear of a change
+  std::map<Ipv4Address, Delivery> deliveries_;  // of the peers outside that have just ended their tables
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

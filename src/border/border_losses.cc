@@ -8,6 +8,12 @@ namespace {
 // A refresh costs a reflector its whole table, and sites come and go together.
 constexpr Duration kBetweenRefreshes = 3s;
 
+// Under churn, some message is always on its way.
+bool is_behind(const Peer& peer, const Rib& rib) {
+  return !peer.is_in_step() || rib.has_updates(peer.address()) || rib.is_feeding(peer.address()) ||
+         peer.session().established()->tcp().unacknowledged() > bgp::kMaxMessageBytes;
+}
+
 }  // namespace
 
 // Reflectors that carry an RD all carry the same routes of it. So once one has sent its table, the stale
@@ -32,12 +38,30 @@ bool Border::may_have_just_returned(Time now) const {
          });
 }
 
+// A client may not yet have read what it has acknowledged, which is what the last wait is for.
+void Border::follow_deliveries(Time now) {
+  constexpr int kSeenInASlice = 64;
+  for (auto& [sender, delivery] : deliveries_) {
+    for (int seen = 0; delivery.next_client && seen < kSeenInASlice; ++seen) {
+      const auto next = std::as_const(peers_).lower_bound(*delivery.next_client);
+      if (next == std::as_const(peers_).end()) {
+        delivery = {std::nullopt, std::min(delivery.done_at, now + kDeliveryTime)};
+        break;
+      }
+      const Peer& peer = (*next).second.peer;
+      if (peer.is_client() && is_behind(peer, rib_)) break;
+      delivery.next_client = Ipv4Address{peer.address().value + 1};
+    }
+  }
+  std::erase_if(deliveries_, [&](const auto& each) { return now >= each.second.done_at; });
+}
+
 void Border::consult_sibling(Time now) {
   // Until then our clients may not be back, and so have only the sibling's routes.
   if (sibling_.is_settled(now) && held_.empty() && !may_have_just_returned(now))
-    sibling_.answer(now, [&](Ipv4Address lost, Time since) {
+    sibling_.answer(now, [&](Ipv4Address lost, Time asked_at, Time gone_by) {
       // The same goes for one that was cut off together with the sibling.
-      return (awaited_clients_ == 0 || now >= since + kClientsReturnWithin) && is_covered(lost, since);
+      return (awaited_clients_ == 0 || now >= asked_at + kClientsReturnWithin) && is_covered(lost, gone_by);
     });
   for (const Ipv4Address address : sibling_.take_covered()) {
     if (!outside_.contains(address)) continue;
@@ -55,12 +79,13 @@ void Border::consult_sibling(Time now) {
   Sibling::Peers lost;
   std::ranges::copy_if(outside_, std::inserter(lost, lost.end()),
                        [&](Ipv4Address each) { return peers_.at(each).peer.is_lost(); });
-  sibling_.ask(now, std::move(lost));
+  sibling_.ask(now, std::move(lost), [&](Ipv4Address each) { return peers_.at(each).peer.gone_by(); });
 }
 
 // A peer that only the other border has is stood in for by those of its role that only we have. The config
 // does not say by which of them, so all must be in step. They may have been lost together with it, so each
-// must have spoken since.
+// must have spoken since. And our clients must have their tables, or the sibling's withdrawals could come
+// first.
 bool Border::is_covered(Ipv4Address lost, Time since) const {
   if (!running_ || !site().borders) return false;
   const std::vector<config::BorderPeer>& peers = site().borders->peers;
@@ -71,6 +96,7 @@ bool Border::is_covered(Ipv4Address lost, Time since) const {
     if (ours.border != id_ || ours.role != theirs->role) continue;
     const Peer& peer = peers_.at(ours.address).peer;
     if (!peer.is_in_step() || peer.session().established()->last_heard() <= since) return false;
+    if (deliveries_.contains(ours.address)) return false;
     has_any = true;
   }
   return has_any;
@@ -131,9 +157,10 @@ void Border::note_departure(Time now, Ipv4Address client) {
   departed_[client] = now;
 }
 
-// Peers outside are sent only the clients' routes, so they wait for nothing else.
+// Peers outside are sent only the clients' routes, so they wait for nothing else. A route that has been
+// flushed is still sent until it is swept.
 void Border::release_held_peers() {
-  if (held_.empty() || awaited_clients_ != 0) return;
+  if (held_.empty() || awaited_clients_ != 0 || rib_.has_sweeps()) return;
   for (const Ipv4Address address : Addresses(relays_stale_routes_ ? outside_ : held_)) {
     if (!held_.contains(address)) continue;
     peers_.at(address).peer.release(rib_);

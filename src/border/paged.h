@@ -297,22 +297,35 @@ class Shortcuts {
   }
   void add(const Key& key, Value* value) {
     if (!known_) known_ = std::make_unique<Known>();
-    known_->values[key] = value;
+    if (known_->few.size() == kMostUnsharded) *known_ = {.shards = std::vector<Values>(kShards)};
+    known_->shard_of(key)[key] = value;
   }
   void erase(const Key& key) {
-    if (known_ && known_->values.erase(key) != 0) known_->last = nullptr;
+    if (known_ && known_->shard_of(key).erase(key) != 0) known_->last = nullptr;
   }
 
  private:
+  using Values = absl::flat_hash_map<Key, Value*>;
+
+  // A hash table grows in one step, which would outlast a slice. So a large one is forgotten, and cut up.
+  static constexpr size_t kMostUnsharded = 7000;
+  static constexpr size_t kShards = 32;
+
   struct Known {
+    Values& shard_of(const Key& key) {
+      return shards.empty() ? few : shards[(absl::Hash<Key>()(key) >> 48) % kShards];
+    }
+
     Key last_key{};
     Value* last = nullptr;
-    absl::flat_hash_map<Key, Value*> values;
+    Values few;
+    std::vector<Values> shards;
   };
 
   [[gnu::noinline]] Value* fetch(const Key& key) const {
-    const auto found = known_->values.find(key);
-    if (found == known_->values.end()) return nullptr;
+    const Values& values = known_->shard_of(key);
+    const auto found = values.find(key);
+    if (found == values.end()) return nullptr;
     prefetch_between(found->second, found->second + 1);
     known_->last_key = key;
     return known_->last = found->second;

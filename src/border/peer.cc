@@ -295,7 +295,9 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   end_of_rib_by_ = bgp::end_of_rib_deadline_on_return(context.now, channel, end_of_rib_by_, kEndOfRibAfter);
   // If it was we who were out of reach, our table has routes that were withdrawn meanwhile, and lacks those
   // that we have given up on. The others are back within moments, and this peer has the sibling's routes.
-  if (has_fallen_silent_ && context.may_have_been_cut_off && !context.restart.active())
+  // One outside may soon lose those, if the sibling is silent because it is restarting.
+  const bool is_in_doubt = is_client() ? context.may_have_been_silent : context.may_have_been_cut_off;
+  if (has_fallen_silent_ && is_in_doubt && !context.restart.active())
     held_until_ = std::min(context.now + bgp::kWaitForLateClients, end_of_rib_by_ - kDeliveryTime);
   ask_at_ = apart_at_ = kNever;
   is_doubted_ = false;
@@ -342,6 +344,8 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
   memberships_by_ = channel.last_heard() + kOfferToClients;
   owes_end_of_rib_ = owes_end_of_memberships_ = has_short_offer_ = renews_offer_ = false;
   has_fallen_silent_ = context.now >= channel.last_heard() + channel.hold_time();
+  gone_by_ =
+      is_reflector() && has_fallen_silent_ ? channel.last_heard() + channel.hold_time() * 2 / 3 : kNever;
 
   if (!graceful) {
     end_of_rib_by_ = kNever;

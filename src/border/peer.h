@@ -17,6 +17,12 @@ namespace perch::border {
 
 using bgp::Membership;
 
+// A table from outside on its way to the clients. They are waited for one by one.
+struct Delivery {
+  std::optional<Ipv4Address> next_client;  // while some may lack it
+  Time done_at{};
+};
+
 // What the peers share, lent to one for the length of a call.
 struct PeerContext {
   Time now;
@@ -28,11 +34,13 @@ struct PeerContext {
   Restart& restart;
   Random& random;
   bgp::SessionHistory& history;
+  std::map<Ipv4Address, Delivery>& deliveries;
   bool& has_dropped_copies;                    // a reflector's, of a joined site's routes
   std::span<const Ipv4Address> named_senders;  // in order; clients are told the PEs of their stale routes
   Time oldest_stale = kNever;          // since when a client has been gone whose routes are still passed on
   bool relays_stale_routes = false;    // of a peer outside
   bool may_have_been_cut_off = false;  // and not all whose routes it has are back
+  bool may_have_been_silent = false;   // the same, if only for as long as a client's hold time
   std::span<const Ipv4Address> lost_asbrs;  // in order
 };
 
@@ -130,6 +138,8 @@ class Peer {
   // Its stale routes are of no use if the other border has a peer in its place. Another site's border that
   // has restarted is not lost: it keeps the routes of slow sandboxes for longer than its sibling may.
   [[nodiscard]] bool is_lost() const { return has_stale_routes() && (is_reflector() || has_fallen_silent_); }
+  // A lost reflector had missed a keepalive by then, with as long again to spare. kNever for other peers.
+  [[nodiscard]] Time gone_by() const { return gone_by_; }
   [[nodiscard]] bool may_hold_stale_routes() const { return end_of_rib_by_ != kNever; }
   [[nodiscard]] Time stale_since() const { return has_stale_routes() ? helper_.stale_since : kNever; }
   // The same for those of a client's stale routes that still leave the site.
@@ -172,6 +182,7 @@ class Peer {
     archive(aged_rds_.told());
     archive.advisory(bytes_to_receipt_, sent_prefixes_);
     archive(crossing_);
+    archive.advisory(gone_by_);
     archive.require(session_.established() != nullptr ||
                     (aged_rds_.told().empty() && !aged_rds_.is_heeded() && !owes_end_of_rib_ &&
                      !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ && !is_held() &&
@@ -254,6 +265,7 @@ class Peer {
   Time stale_outside_since_{};
   Time keep_inside_at_ = kNever;
   Time apart_at_ = kNever;  // while a site's border is joined, but not in step
+  Time gone_by_ = kNever;
   std::optional<DeadRoutes> dead_routes_;
   std::optional<uint64_t> bytes_to_receipt_;
   std::vector<Target> notices_about_pairs_;  // only from read() until they are taken

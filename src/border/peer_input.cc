@@ -189,6 +189,8 @@ void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
 void Peer::on_helper_event(PeerContext& context, bgp::RestartHelper::Event event) {
   if (event != bgp::RestartHelper::Event::whole_table) return;
   context.restart.on_table(address());
+  // One client that is slow or away must not keep a lost peer's dead routes at all the others.
+  if (!is_client()) context.deliveries[address()] = {Ipv4Address{}, context.now + kShortOffer};
   is_apart_ = false;
 }
 

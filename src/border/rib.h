@@ -143,6 +143,10 @@ class Rib {
   [[nodiscard]] const PagedSet<Target>& lacking_targets(Ipv4Address peer) const {
     return peers_.at(peer).lacking;
   }
+  // Those of its routes that were not kept as nobody imported them, whether or not somebody does by now.
+  [[nodiscard]] const PagedSet<Target>& discarded_targets(Ipv4Address peer) const {
+    return peers_.at(peer).discarded;
+  }
   // The peer is about to send all its routes again.
   void forget_discarded(Ipv4Address peer);
 

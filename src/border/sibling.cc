@@ -6,6 +6,29 @@ namespace perch::border {
 
 using bgp::Notice;
 
+namespace {
+
+// In the two bytes between its kind and its address, it says how long ago that peer was gone.
+constexpr Duration kEarlyLossUnit = 10ms;
+
+Target early_loss(Ipv4Address peer, Duration ago) {
+  const uint64_t units = std::min<uint64_t>(ago / kEarlyLossUnit, UINT16_MAX);
+  return Target{raw(notice(Notice::early_loss, peer)) | units << 32};
+}
+
+std::optional<Duration> age_of_early_loss(Target target) {
+  if (raw(target) >> 48 != raw(Notice::early_loss)) return std::nullopt;
+  return static_cast<uint16_t>(raw(target) >> 32) * kEarlyLossUnit;
+}
+
+// A border sends four in a hold time.
+bool has_missed_a_keepalive(Time now, const bgp::Session& session) {
+  const bgp::Channel* channel = session.established();
+  return channel != nullptr && now > channel->last_heard() + Duration(channel->hold_time()) / 3;
+}
+
+}  // namespace
+
 class Sibling::Listener final : public bgp::SessionListener {
  public:
   Listener(Sibling& sibling, Time now) : sibling_(sibling), now_(now) {}
@@ -30,6 +53,7 @@ class Sibling::Listener final : public bgp::SessionListener {
 
   void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override {
     sibling_.questions_.clear();
+    sibling_.gone_by_.clear();
     end_restart();
   }
   void on_route_refresh(bgp::AfiSafi /*kind*/) override {}
@@ -38,12 +62,14 @@ class Sibling::Listener final : public bgp::SessionListener {
     const auto changes = bgp::read_memberships(attributes_of(body));
     if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
     for (const Membership& each : changes->withdrawn) {
-      sibling_.questions_.erase(subject_of(each));
+      sibling_.forget_question(subject_of(each));
       if (each.target == notice(Notice::restarting, {})) end_restart();
     }
     for (const Membership& each : changes->announced) {
       const Ipv4Address peer = subject_of(each);
       if (each.target == notice(Notice::lost_peer, peer)) sibling_.questions_[peer] = now_;
+      if (const auto ago = age_of_early_loss(each.target); ago && sibling_.questions_.contains(peer))
+        sibling_.gone_by_[peer] = now_ - *ago;
       if (each.target == notice(Notice::covered_peer, peer) && sibling_.lost_.contains(peer))
         sibling_.covered_.insert(peer);
       if (each.target == notice(Notice::lost_client, peer)) sibling_.asked_clients_.insert(peer);
@@ -83,6 +109,7 @@ void Sibling::configure(Time now, const config::Router& own, bool is_running) {
 
 bool Sibling::on_segment(Time now, const tcp::Segment& segment) {
   Listener listener(*this, now);
+  if (has_missed_a_keepalive(now, session_)) silent_until_ = now;
   const auto reception = session_.on_segment(listener.lend(), segment);
   while (session_.read(listener.lend())) continue;
   session_.drop_old_connections();
@@ -94,20 +121,29 @@ void Sibling::poll(Time now, tcp::SegmentSink& out) {
   if (now >= session_.next_deadline()) session_.poll(listener.lend(), out);
 }
 
-void Sibling::ask(Time now, Peers lost) {
+void Sibling::ask(Time now, Peers lost, absl::FunctionRef<Time(Ipv4Address)> gone_by) {
   std::vector<Ipv4Address> changed;
   std::ranges::set_symmetric_difference(lost, lost_, std::back_inserter(changed));
   lost_ = std::move(lost);
-  for (const Ipv4Address peer : changed) send(now, Notice::lost_peer, peer, lost_.contains(peer));
+  for (const Ipv4Address peer : changed) {
+    send(now, Notice::lost_peer, peer, lost_.contains(peer));
+    if (lost_.contains(peer) && gone_by(peer) < now)
+      send_membership(now, session_, early_loss(peer, now - gone_by(peer)), true);
+  }
 }
 
-void Sibling::answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time)> is_covered) {
+void Sibling::answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time, Time)> is_covered) {
   for (auto next = questions_.begin(); next != questions_.end();) {
-    const auto [peer, since] = *next++;
-    if (!is_covered(peer, since)) continue;
+    const auto [peer, asked_at] = *next++;
+    if (!is_covered(peer, asked_at, gone_by_.contains(peer) ? gone_by_.at(peer) : asked_at)) continue;
     send(now, Notice::covered_peer, peer, true);
-    questions_.erase(peer);
+    forget_question(peer);
   }
+}
+
+void Sibling::forget_question(Ipv4Address peer) {
+  questions_.erase(peer);
+  gone_by_.erase(peer);
 }
 
 void Sibling::ask_about_client(Time now, Ipv4Address client) {
@@ -147,6 +183,11 @@ void Sibling::say_restarting(Time now, bool is_restarting) {
 
 bool Sibling::is_settled(Time now) const {
   return session_.established() != nullptr && now >= session_.changed_at() + bgp::kWaitForLateClients;
+}
+
+bool Sibling::is_steady(Time now) const {
+  return is_settled(now) && !has_missed_a_keepalive(now, session_) &&
+         now >= silent_until_ + bgp::kWaitForLateClients;
 }
 
 void Sibling::send(Time now, Notice kind, Ipv4Address peer, bool is_announced) {

@@ -5,6 +5,8 @@
 // A sandbox has each route from both borders. So the stale routes that one keeps for a lost peer would
 // outvote the withdrawals that the other still hears. The first therefore names that peer here, and flushes
 // its routes if the other answers that it is *covered*: it has a living peer in its place.
+// That one must have spoken since the loss. A reflector's silence dates its loss long before the question, so
+// the question says how long ago that was, and its answer need not wait for another keepalive.
 //
 // The same goes for a lost client that the other still hears, or has seen leave. Clients are many, so such a
 // question is answered at once or not at all, and is repeated.
@@ -43,11 +45,11 @@ class Sibling {
   [[nodiscard]] const bgp::Session& session() const { return session_; }
 
   // All the peers that we have lost, and those of them that it has said are covered.
-  void ask(Time now, Peers lost);
+  void ask(Time now, Peers lost, absl::FunctionRef<Time(Ipv4Address)> gone_by);
   Peers take_covered() { return std::exchange(covered_, {}); }
 
-  // `is_covered(peer, since)`: ours in that peer's place have been heard since the question came.
-  void answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time)> is_covered);
+  // `is_covered(peer, asked_at, gone_by)`: ours in that peer's place have been heard since it was gone.
+  void answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time, Time)> is_covered);
 
   void ask_about_client(Time now, Ipv4Address client);
   Peers take_asked_clients() { return std::exchange(asked_clients_, {}); }
@@ -72,12 +74,15 @@ class Sibling {
 
   // It has been up for so long that every peer which reaches both borders has had time to connect.
   [[nodiscard]] bool is_settled(Time now) const;
+  // And it has missed no keepalive in that time. Its hold time can outlast a cut that ends all other
+  // sessions.
+  [[nodiscard]] bool is_steady(Time now) const;
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(session_, lost_, covered_, questions_, random_);
     archive.advisory(own_joined_, its_joined_, named_joined_, share_asked_at_, share_ours_until_,
-                     are_we_restarting_, is_it_restarting_);
+                     are_we_restarting_, is_it_restarting_, gone_by_, silent_until_);
   }
 
  private:
@@ -85,15 +90,18 @@ class Sibling {
 
   void send(Time now, bgp::Notice kind, Ipv4Address peer, bool is_announced);
   void send_joined(Time now);
+  void forget_question(Ipv4Address peer);
 
   bgp::Session session_;
   Peers lost_;
   Peers covered_;
   std::map<Ipv4Address, Time> questions_;  // that we have yet to answer
+  std::map<Ipv4Address, Time> gone_by_;    // of those whose peer was gone before they came
   Random random_;
   Peers own_joined_;
   std::optional<Peers> its_joined_;
   Peers named_joined_;  // of a list that has yet to end
+  Time silent_until_{};
   Time share_asked_at_{};
   Time share_ours_until_{};
   bool are_we_restarting_ = false;

@@ -102,7 +102,7 @@ class Syntax : public CommandLine {
         ->type_name("FILE")
         ->required();
     // Applies a file that is out of date. Off, as that undoes others' changes. Give it once `perch diff`
-    // shows only what you want. Nothing was measured; see journal/bug-stale-file.md.
+    // shows only what you want. Nothing was measured; see journal/bugs/stale-file.md.
     applying.add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
     applying.add_flag("--prune", arguments_.prune, "Also delete the site's customers that the file lacks");
     CLI::App& comparing =
@@ -158,7 +158,7 @@ class Syntax : public CommandLine {
         add("restore", restore, "Make the site what a backup says", "restore ams.backup --wait"));
     with_fleet_checks(restoring).add_option("file", arguments_.file)->required();
     // Sets a running site back. Off, as it deletes customers that are newer than the backup. Give it when the
-    // backup is to be the whole truth. Nothing was measured; see journal/bug-restore-with-replace.md.
+    // backup is to be the whole truth. Nothing was measured; see journal/bugs/restore-with-replace.md.
     restoring.add_flag("--replace", arguments_.replace,
                        "Even if it has customers; those not in the backup are deleted");
     // Spares a customer that moves house new tokens. Off, as the new circuits may be another party's. Give it
@@ -199,7 +199,7 @@ class Syntax : public CommandLine {
     reflector.add_option("--reflector", arguments_.reflector,
                          "Which of the site's reflectors; by default the first");
     // Allows a fourth daemon. Off, as dead routes would stay for ever. Give it for a version that you have
-    // seen withdraw them. Nothing was measured; see journal/bug-openbgpd-as-reflector.md.
+    // seen withdraw them. Nothing was measured; see journal/bugs/openbgpd-as-reflector.md.
     reflector.add_flag("--despite-lost-withdrawals", arguments_.despite_lost_withdrawals,
                        "Print for openbgpd, though version 7.7 never withdraws a VPN route");
     reflector.add_option("-f,--file", arguments_.file,
@@ -373,7 +373,7 @@ class Syntax : public CommandLine {
                       "Exit 0 though customers have fewer BGP sessions than before the drain");
     // Empties a node in a site with no room. Off, as one more failure then resets sessions. Give it if the
     // node must go before room can be added. Nothing was measured; see
-    // journal/bug-drain-takes-last-standby.md.
+    // journal/bugs/drain-takes-last-standby.md.
     draining.add_flag("--unprotected", arguments_.unprotected,
                       "Go ahead even if customers are left without a shadow");
     with_nodes(add("undrain", undrain, "Return nodes to service", "undrain host-3"));

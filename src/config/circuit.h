@@ -95,7 +95,7 @@ struct Circuit {
   // journal entry.
   Urpf urpf = Urpf::off;
   // Polices what the circuit sends us. Off (zero), as only the operator knows the rate that was sold. Set it
-  // to hold a customer to that. The gain was not measured; journal/bug-raised-policer.md has what a change
+  // to hold a customer to that. The gain was not measured; journal/bugs/raised-policer.md has what a change
   // does.
   uint32_t rate_kbps = 0;
   // Takes the circuit out of service, with its neighbours, and keeps its config and its VNI. Off, as a

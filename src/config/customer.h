@@ -81,7 +81,7 @@ struct Neighbour {
   bool remove_private_as = false;
   // Stops one router's leak before it reaches the customer's `limits.routes`. Off, as no number suits every
   // router, and too low a one ends a good session. Set it once you know how many to expect. Not measured;
-  // journal/bug-limit-blames-wrong-session.md has how the limits meet.
+  // journal/bugs/limit-blames-wrong-session.md has how the limits meet.
   std::optional<MaxPrefix> max_prefix;
   // RFC 2385: keeps forged segments out of the session. Off, as the router needs the same password, and it is
   // nine tenths of TCP's cost when on. Set it if others can send on the circuit. The gain was not measured;
@@ -94,8 +94,8 @@ struct Neighbour {
   uint32_t send_hold_s = 0;  // RFC 9687; zero is the longer of 8 minutes and twice the hold time
   // Finds a dead router in 0.9 s at the default timers, and not in the 90 s of `hold_s`; that is arithmetic,
   // not a measurement. Off, as the router must run it too, and it leaves a move or a failover less time. Turn
-  // it on if the customer has another path to go to. See journal/bug-uplink-resets-unwarned-bfd.md before you
-  // choose faster timers.
+  // it on if the customer has another path to go to. See journal/bugs/uplink-resets-unwarned-bfd.md before
+  // you choose faster timers.
   std::optional<Bfd> bfd;
   std::string shutdown_message;  // told to the router as `shutdown` ends its session (RFC 9003)
   std::string description;
@@ -192,7 +192,7 @@ struct Limits {
   uint8_t cpu_percent = 50;  // of a core, for BGP, while other customers are waiting for it
   uint32_t control_pps = 50'000;
   // Caps the packets that are forwarded. Off, as zero is a fair share of whatever is scarce. Set it for a
-  // customer whose flood holds up a drain. The gain was not measured; see journal/bug-overloaded-io-nodes.md.
+  // customer whose flood holds up a drain. Not measured; see journal/bugs/overloaded-io-nodes.md.
   uint32_t data_pps = 0;
 
   bool operator==(const Limits&) const = default;

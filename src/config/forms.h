@@ -129,7 +129,7 @@ PERCH_TEXT_FORM(Prefix, Prefix::parse, "an address and a length such as 192.0.2.
 PERCH_TEXT_FORM(PrefixRange, parse_prefix_range, "a prefix such as 10.0.0.0/8, or 10.0.0.0/8 ge 16 le 24");
 PERCH_TEXT_FORM(PortRange, parse_port_range, "a port, or a range such as 1024-65535");
 PERCH_TEXT_FORM(RouteDistinguisher, parse_route_distinguisher, "a route distinguisher such as 64500:7");
-PERCH_TEXT_FORM(TargetRange, parse_target_range, "route targets such as 64500:7, 64500:100-199 or 64500:*");
+PERCH_TEXT_FORM(TargetRange, parse_target_range, "a range such as 64500:7, 64500:100-199 or 64500:*");
 PERCH_TEXT_FORM(ExtendedType, parse_extended_type, "a type and subtype such as 0x030b");
 #undef PERCH_TEXT_FORM
 

@@ -119,7 +119,7 @@ SCHEMA(Customer, REQUIRED(name), KEY(description), KEY(tenant), KEY(identity), K
        KEY(expected_routes), KEY(preferred_host), KEY(border_pair));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
-       KEY(gateways), KEY(mtu), KEY(remote_subnets));
+       KEY(gateways), KEY(mtu), KEY(remote_subnets), KEY(other_sandboxes));
 SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(RpkiCache, REQUIRED(address), KEY(port));
 SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(asn), KEY(targets), KEY(border), KEY(vpns),
@@ -162,7 +162,7 @@ struct Schema<NeighbourTemplate> {
 SCHEMA(Shared, KEY(prefix_lists), KEY(policies), KEY(acls), KEY(neighbour_templates));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
        KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared), KEY(evpn),
-       KEY(rpki_caches));
+       KEY(rpki_caches), KEY(own_rds));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Tenure, REQUIRED(tenant), KEY(targets), KEY(public_prefixes),
        KEY_AS(internet_targets, ExtendedForm<kTarget>));

@@ -18,8 +18,11 @@ struct Core {
   // Where the sandboxes of other sites, and other PEs, have their addresses. As on `subnet`, no customer's
   // packet is forwarded to the tunnel port there. See journal/known-pes.md.
   std::vector<Prefix> remote_subnets;
+  // Where there are sandboxes, beside `sandbox_addresses`, and no other PEs. See routing/claimed_tenant.h.
+  std::vector<Prefix> other_sandboxes;
 
   [[nodiscard]] Format since(const void* field) const {
+    if (field >= &other_sandboxes) return kPolicyFormat;
     return field == &remote_subnets ? kTenantFormat : Format{};
   }
   bool operator==(const Core&) const = default;
@@ -87,12 +90,16 @@ struct Site {
   std::vector<RpkiCache> rpki_caches;  // the preferred one first
   std::optional<Evpn> evpn;            // for switches that do not learn from VXLAN
 
+  // RDs that no stranger's PE has, and that customers may so be given by hand. See journal/colliding-rds.md.
+  std::vector<TargetRange> own_rds;
+
   // Those with which a customer's sandbox may have a session: `reflectors`, and then every pair's borders.
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;
   [[nodiscard]] std::optional<size_t> border_index_of(Ipv4Address address) const;  // in `borders.addresses`
   [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
 
   [[nodiscard]] Format since(const void* field) const {
+    if (field >= &own_rds) return kPolicyFormat;
     return field >= &forwarding ? kTenantFormat : Format{};
   }
   bool operator==(const Site&) const = default;

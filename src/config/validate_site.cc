@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMaxGateways = 256;
 constexpr size_t kMaxReflectors = 8;
 constexpr size_t kMaxRpkiCaches = 4;
+constexpr size_t kMaxRdRanges = 256;
 
 void check_core_address(Checker& check, std::string_view key, Ipv4Address address, const Core& core) {
   check.host_of(key, IpAddress::from(address), core.subnet);
@@ -35,6 +36,7 @@ void check_core(Checker& check, const Core& core) {
   check_core_routers(check, "gateways", core.gateways, kMaxGateways, core);
   check.range("mtu", core.mtu, 1400, 9100);
   check.backbone_prefixes("remote_subnets", core.remote_subnets);
+  check.backbone_prefixes("other_sandboxes", core.other_sandboxes);
 }
 
 // `rpki_caches` keeps routes with a forged origin out. It is off, as it needs a cache that the operator
@@ -64,6 +66,7 @@ std::optional<Problem> validate(const Site& site) {
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
   check.within("shared", [&] { check_shared(check, site.shared); });
   check_rpki_caches(check, site.rpki_caches);
+  check.each("own_rds", site.own_rds, kMaxRdRanges, [](TargetRange) {});
   if (site.bmp) {
     check.within("bmp", [&] {
       check_core_address(check, "address", site.bmp->address, site.core);

@@ -67,7 +67,7 @@ struct NodeConfig {
   std::filesystem::path data_dir = "/var/lib/perch";
   // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as
   // only the operator can ask a machine's power, and a false `off` can give two owners. Set it wherever
-  // machines have a BMC. The time saved was not measured; see journal/bug-gate-and-host-lost.md.
+  // machines have a BMC. The time saved was not measured; see journal/bugs/gate-and-host-lost.md.
   std::string power_status_command;
   // The operator's own, in place of a member on each controller: controllers then need no disk, and one is
   // enough to lead. Off, as Perch can guard against old and empty disks only in members that it runs

@@ -12,6 +12,7 @@ namespace perch::fib {
 namespace {
 
 constexpr size_t kEntriesInSlice = 1024;
+constexpr size_t kEntriesInSpareSlice = 256;  // about 0.1 ms, for which packets that come meanwhile wait
 constexpr size_t kWorthTrimming = 1 << 20;
 
 }  // namespace
@@ -79,13 +80,17 @@ void Fib::set_switch_mtus(const wire::SwitchMtus& mtus) {
 }
 
 // Sweeps go first, as packets still go by what they remove.
-bool Fib::poll() {
+bool Fib::poll(bool has_time_to_spare) {
   size_t budget = kEntriesInSlice;
   while (budget > 0 && !sweeping_.empty()) {
     Table* table = vrfs_.at(*sweeping_.begin())->table_.get();
     if (table != nullptr) table->sweep(budget);
     if (table == nullptr || !table->is_sweeping()) sweeping_.erase(sweeping_.begin());
   }
+  // A table may take as much as it leaves free. So none meets its limit until the arena is half full.
+  const bool is_room_short = arena_.used() > arena_.size() / 3 || overflow_.used() != 0;
+  if (!is_room_short && !has_time_to_spare) return !sweeping_.empty();
+  if (!is_room_short) budget = std::min(budget, kEntriesInSpareSlice);
   while (budget > 0 && !discarded_.empty()) {
     Table& table = *discarded_.front();
     table.sweep(budget);

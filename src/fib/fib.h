@@ -61,8 +61,9 @@ class Fib {
 
   void set_switch_mtus(const wire::SwitchMtus& mtus);
 
-  // Sweeps or frees tables for a fraction of a millisecond. Returns whether there is more to do.
-  bool poll();
+  // Sweeps or frees tables for a fraction of a millisecond. Returns whether there is more to do now.
+  // A table that has been discarded holds only memory. So unless that is short, it waits for time to spare.
+  bool poll(bool has_time_to_spare = true);
 
   // Of all that Vrf::take_counts() has given.
   [[nodiscard]] const Counts& totals() const { return totals_; }

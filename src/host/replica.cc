@@ -35,6 +35,29 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
   refused.set_target(raw(states.refused->target));
 }
 
+// Borders and reflectors pass on the same routes, so one that has sent the most has sent about all that
+// differ.
+uint64_t repeated_routes(Time now, const sandbox::Sandbox& sandbox) {
+  uint64_t all = 0;
+  uint64_t most = 0;
+  for (const bgp::PeerStatistics& peer : sandbox.peer_statistics(now)) {
+    if (!peer.is_on_core) continue;
+    all += peer.routes_received;
+    most = std::max(most, peer.routes_received);
+  }
+  return all - most;
+}
+
+void to_proto(const config::Customer& border, proto::ReplicaReport::Border& report) {
+  const config::Identity& identity = border.identity;
+  const MacAddress mac = identity.mac.value_or(MacAddress{});
+  report.set_name(border.name);
+  report.set_address(identity.address.value_or(Ipv4Address{}).value);
+  report.set_mac(mac.octets.data(), mac.octets.size());
+  report.set_rd(raw(identity.rd.value_or(config::RouteDistinguisher{})));
+  report.set_label(raw(identity.label.value_or(config::Label{})));
+}
+
 void add_faults(Time now, const sandbox::Sandbox& sandbox, proto::ReplicaReport::Sessions& report) {
   constexpr int kMostNamed = 4;
   report.set_lacks_gateway(sandbox.lacks_gateway());
@@ -361,6 +384,9 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   const sandbox::Summary summary = sandbox()->summary();
   report.set_revision_in_effect(raw(outbox_.revision_sent(summary.revision)));
   report.set_routes(summary.routes);
+  const config::Router& outline = sandbox()->config().outline();
+  if (outline.border()) to_proto(outline.customer, *report.mutable_border());
+  if (outline.customer.expected_routes != 0) report.set_repeated_routes(repeated_routes(now, *sandbox()));
   report.set_cpu_us_per_s(cpu_meter_.per_s(now, cpu_time_ / 1us));
   report.set_memory_bytes(summary.memory_bytes + holding_.journal().bytes());
   report.set_sessions(summary.sessions);

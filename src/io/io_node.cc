@@ -49,6 +49,8 @@ constexpr Duration kQuiet = 1s;
 // circuit which has been removed waits for longer.
 constexpr Duration kTimeForCease = 1s;
 
+constexpr Duration kChunkPauseInOverload = 1ms;  // unless a datagram comes first
+
 class IoNode final : public node::Member {
  public:
   IoNode(const node::Settings& settings, runtime::Network& network, fib::Fib& fib,
@@ -119,7 +121,7 @@ class IoNode final : public node::Member {
   Grantors grantors_{fib_, fabric(), [this] { egress_.flush(); }};
   Dispatcher dispatcher_{fabric(), network(), fib_, egress_, drops_};
   node::Agenda agenda_;
-  BfdEngine bfd_{fabric(), network(), egress_, agenda_, raw(settings().self.incarnation)};
+  BfdEngine bfd_{fabric(), network(), egress_, reachability_, agenda_, raw(settings().self.incarnation)};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, bfd_, drops_};
   Outbound outbound_{egress_, dispatcher_, bfd_, drops_};
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
@@ -465,7 +467,7 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
 }
 
 void IoNode::read_counters(Time now, const proto::Query& query) {
-  if (query.what() != "policers") return counter_keeper_.read(now, query.id(), CustomerId{query.customer()});
+  if (query.what() != "policers") return counter_keeper_.read(now, query);
   proto::FromNode message;
   message.mutable_answer()->set_id(query.id());
   const auto found = customers_.find(CustomerId{query.customer()});
@@ -513,12 +515,16 @@ Time IoNode::work(Time now, bool liveness_changed) {
   const Time routes_at = evpn_routes_.poll(now);
   if (evpn_routes_.has_news()) report_soon();
   const Time probe_at = reachability_.next_deadline();
-  const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
+  const runtime::Load load = network().load();
+  const bool has_time_to_spare = !load.is_behind && !load.is_overloaded && !has_chunks;
+  const Time fib_at = fib_.poll(has_time_to_spare) ? now : kNever;
+  // An overload lasts until the node has time to spare, so tables must not take all of that.
+  const Time chunks_at = !has_chunks ? kNever : load.is_overloaded ? now + kChunkPauseInOverload : now;
   const Time frames_at = std::min({inbound_.poll(now), dispatcher_.poll(now)});
   inbound_.answer_questions([this](CustomerId id) { return network().drained_of(id); });
   if (dispatcher_.has_been_late() && !has_reported_late_packets_) report_soon();
-  return std::min({fib_at, frames_at, agenda_.next(), captures_.poll(now), probe_at, broadcast_at, routes_at,
-                   bfd_at, counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
+  return std::min({fib_at, chunks_at, frames_at, agenda_.next(), captures_.poll(now), probe_at, broadcast_at,
+                   routes_at, bfd_at, counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
 }
 
 // A kernel program forwards on for as long as the deputy keeps its leases.
@@ -596,7 +602,7 @@ void IoNode::attend(Time now, Customer& customer) {
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
   customer.gate.await_table(TableReceiver::awaited_until(now, customer) > now);
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
-  interruptions_.note(now, customer.gate.steering(), customer.has_table_in_force(now), fabric(),
+  interruptions_.note(now, customer.id, customer.gate.steering(), customer.has_table_in_force(now), fabric(),
                       customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) {
     collect_counts(customer);  // before they are cleared, or become final
@@ -765,6 +771,7 @@ bool IoNode::has_table_beyond_the_kernel() const {
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
   stalls_.report(now, report);
+  interruptions_.report(now, report);
   evpn_routes_.report(now, report, all);
   report.set_table_bytes(fib_.used_bytes() + fib_.overflow().used());
   report.set_table_capacity_bytes(fib_.capacity_bytes());

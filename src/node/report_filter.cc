@@ -18,11 +18,13 @@ bool is_large_change(uint64_t before, uint64_t now, uint64_t few) {
 }  // namespace
 
 ReportFilter::Figures ReportFilter::exchange_figures(proto::ReplicaReport& entry, const Figures& figures) {
-  const Figures before{entry.packets_per_s(), entry.routes(), entry.memory_bytes(), entry.cpu_us_per_s()};
+  const Figures before{entry.packets_per_s(), entry.routes(), entry.memory_bytes(), entry.cpu_us_per_s(),
+                       entry.repeated_routes()};
   entry.set_packets_per_s(figures.packets_per_s);
   entry.set_routes(figures.routes);
   entry.set_memory_bytes(figures.memory_bytes);
   entry.set_cpu_us_per_s(figures.cpu_us_per_s);
+  entry.set_repeated_routes(figures.repeated_routes);
   return before;
 }
 
@@ -64,6 +66,7 @@ void ReportFilter::filter(google::protobuf::RepeatedPtrField<Entry>& entries, pr
     brief.set_routes(figures.routes);
     brief.set_memory_bytes(figures.memory_bytes);
     brief.set_cpu_us_per_s(figures.cpu_us_per_s);
+    brief.set_repeated_routes(figures.repeated_routes);
   }
   entries.DeleteSubrange(kept, entries.size() - kept);
 }

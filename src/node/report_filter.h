@@ -25,6 +25,7 @@ class ReportFilter {
     uint64_t routes = 0;
     uint64_t memory_bytes = 0;
     uint32_t cpu_us_per_s = 0;
+    uint64_t repeated_routes = 0;
 
     bool operator==(const Figures&) const = default;
   };

@@ -255,7 +255,8 @@ PERCH_INLINED void note_passed_up(__sk_buff* context) {
   const UdpHeaders headers(frame);
   if (swap16(headers.destination_port()) != own->ports[0]) return;
   const uint32_t vni = fib::get<uint32_t>(frame + UdpHeaders::kBytes + 4) >> 8;
-  own->passed_up_at_ns[Uplink::slot_of_sender(swap32(headers.source()), vni)] =
+  const uint16_t port = swap16(headers.at<uint16_t>(UdpHeaders::kUdpAt));
+  own->passed_up_at_ns[Uplink::slot_of_sender(swap32(headers.source()), port, vni)] =
       helper<BPF_FUNC_ktime_get_boot_ns>() + own->clock_offset_ns;
 }
 

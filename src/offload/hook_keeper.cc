@@ -101,7 +101,7 @@ void HookKeeper::note_arrival(Time now, const Datagram& datagram) {
   if (hook_ != Hook::tc || now < judges_from_.load() || bytes.size() < kVniAt + 4) return;
   const uint32_t vni = bytes[kVniAt] << 16 | bytes[kVniAt + 1] << 8 | bytes[kVniAt + 2];
   const std::atomic_ref passed_up_at_ns(
-      uplink_.passed_up_at_ns[Uplink::slot_of_sender(datagram.peer.address.value, vni)]);
+      uplink_.passed_up_at_ns[Uplink::slot_of_sender(datagram.peer.address.value, datagram.peer.port, vni)]);
   if (now - Time(passed_up_at_ns.load() * 1ns) > kLongestWaitAtSocket)
     bypassed_until_ = now + kLongestWaitAtSocket;
 }

@@ -34,8 +34,9 @@ struct Uplink {
     return switch_address * 0x9e3779b1U >> (32 - kSlotBits);
   }
 
-  static constexpr uint32_t slot_of_sender(uint32_t switch_address, uint32_t vni) {
-    return first_slot(switch_address * 0x85ebca6bU + vni);
+  // A switch gives each flow its source port, so a circuit's BGP does not vouch for its other packets.
+  static constexpr uint32_t slot_of_sender(uint32_t switch_address, uint32_t source_port, uint32_t vni) {
+    return first_slot((switch_address * 0x85ebca6bU + source_port) * 0xc2b2ae35U + vni);
   }
 
   int64_t clock_offset_ns;  // how far the clock of the tables is ahead of the kernel's

@@ -2,7 +2,7 @@
 
 // A promoted shadow speaks for both hosts (rule 6), even to those who hear neither its gate nor the owner. So
 // the gate signs each promotion, and a shadow's stolen key cannot claim one that never was.
-// journal/bug-shadow-claims-a-promotion.md has the alternatives.
+// journal/bugs/shadow-claims-a-promotion.md has the alternatives.
 //
 // `credentials` are the calling node's. They are null in a site that runs without certificates, where anybody
 // can speak as the gate, and so no proof is made or asked for.

@@ -21,18 +21,15 @@ constexpr seconds kWalkIntervalInARevisit = 1s;
 // They are saved in one step. All further RDs share one entry, which makes a peer lag in more of them.
 constexpr size_t kMostRds = 1024;
 constexpr config::RouteDistinguisher kOtherRds{UINT64_MAX};
-constexpr size_t kMostListed = 8192;  // these too are saved in one step
-constexpr size_t kMostPinged = 256;   // and these are pinged in one
+constexpr size_t kMostListed = 8192;          // these too are saved in one step
+constexpr size_t kMostQueuedBytes = 4 << 20;  // and these, which are a million /24s, as plain bytes
+constexpr size_t kMostPinged = 256;           // and these are pinged in one
 constexpr int kPingsInADoubt = 5;
 
 constexpr Cost kSliceCost = 200 * kMicrosecond;
 constexpr Cost kVisitCost = 20;
 constexpr Cost kComparisonCost = 60;
 constexpr Cost kHoldCost = 300;
-
-// In the `distance` of an overtaken copy's source, which no release reads but for static routes. It needs no
-// end, and so no walk.
-constexpr uint8_t kOvertakenMark = 1;
 
 // The first two holds are long. A replaced copy has not changed since the other did.
 enum class Reason : uint8_t { unconfirmed, replaced, in_doubt, stands_in };
@@ -86,6 +83,16 @@ size_t bit_of(const Prefix& prefix) {
   for (const uint8_t byte : prefix.address.bytes()) hash = hash * 257 + byte;
   return mix(hash) % 64;
 }
+
+bool has_current_routes(TableState& table, PeerId peer) {
+  return peer != kNoPeer &&
+         table.peer(peer).in.ipv4.current.received + table.peer(peer).in.ipv6.current.received != 0;
+}
+
+// A queued prefix is its leading bytes and then its length, to which this is added for IPv4.
+constexpr uint8_t kIpv4Mark = 129;
+
+size_t bytes_of_length(uint8_t length) { return (length + 7U) / 8; }
 
 PathId find_path(const Paths& paths, Entry entry, PathName name) {
   const auto name_of = [&](PathId path) { return paths.source_of(path).name(); };
@@ -181,6 +188,13 @@ class BorderPair::Change {
     return is_current(table_, path, prefix_.family()) ? path : kNoPath;
   }
 
+  [[nodiscard]] bool is_stale_and_usable(PathId path) const {
+    if (path == kNoPath || !table_.paths[path].verdict.accepted()) return false;
+    const Source& source = table_.paths.source_of(path);
+    const Inbound& in = table_.peer(source.peer).in[prefix_.family()];
+    return source.generation != in.generation && source.generation >= in.flush_below;
+  }
+
   [[nodiscard]] uint16_t hold_of(PathId path) const {
     return path != kNoPath ? table_.paths[path].verdict.hold() : 0;
   }
@@ -271,7 +285,10 @@ class BorderPair::Change {
       return counts(own_) && !(lags(side_) && are_alike(own_, other_));
     }
     if (counts(own_)) return true;
-    return !stands_in(other_stored_) && (!waits() || (is_in_doubt(other_) && was_last_in_use()));
+    if (stands_in(other_stored_)) return false;
+    // A route that is still in use cannot come back, and the stale copies may go before a hold would end.
+    if (is_stale_and_usable(own_stored_) || is_stale_and_usable(other_stored_)) return true;
+    return !waits() || (is_in_doubt(other_) && was_last_in_use());
   }
 
   void lead(PathId path, bool is_news, bool may_match) {
@@ -370,8 +387,7 @@ class BorderPair::Change {
 
   Held<PathId> with_hold(PathId path, uint16_t hold) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
-    pair_.release_at_ = std::min(pair_.release_at_, hold_ends_at(path, hold));
-    pair_.list(prefix_);
+    pair_.list(prefix_, hold_ends_at(path, hold));
     return table_.paths.held_back(path, hold);
   }
 
@@ -408,6 +424,7 @@ void BorderPair::put(TableState& table, RouteWriter& writer, const Prefix& prefi
 void BorderPair::note_lost_peer(PeerId border) {
   if (!has(border)) return;
   sides_[side_of(border)].lacks_a_peer_until = now_ + kLongestLag;
+  give_up_queue();
   if (may_have_holds()) release_at_ = now_;
 }
 
@@ -438,11 +455,18 @@ void BorderPair::note_answer(Time now, Ipv4Address pe) {
     found->second.trusted_until = now + kLongestDoubt;
 }
 
+Time BorderPair::deadline() const {
+  const Time news_until = std::max(sides_[0].news_until, sides_[1].news_until);
+  return std::min(release_at_, now_ < news_until ? news_until : kNever);
+}
+
 bool BorderPair::outvote_stale(PeerId peer) {
   if (!has(peer)) return true;
   const size_t side = side_of(peer);
   if (sides_[side].behind_in.contains(kOtherRds)) return true;
-  if (!lost_ || lost_->peer() != peer) lost_.emplace(peer, sides_[1 - side].peer, sides_[side].behind_in);
+  const bool spares_news = now_ < sides_[side].news_until;
+  if (!lost_ || lost_->peer() != peer || lost_->spares_news() != spares_news)
+    lost_.emplace(peer, sides_[1 - side].peer, sides_[side].behind_in, spares_news);
   return lost_->spares_none();
 }
 
@@ -480,14 +504,22 @@ void BorderPair::review(TableState& table, Time now, Peers peers) {
     sides_[side].peer = peers[side];
     sides_[side].generation = generation;
     release_all(1 - side);
+    // What the other has sent lately may be held up, as by the very fault that has cost us this one.
+    sides_[side].news_until = has_current_routes(table, peers[1 - side]) ? now + kLongestDoubt : Time{};
+    sides_[1 - side].news_until = {};
   }
   if (!position_ && now >= release_at_) {
     start_walk();
     release_at_ = kNever;
+    // Never later than the queue's next, and soon if some are due, for release 0.2.1 goes by this alone.
+    if (const auto next = queued_.upper_bound(now); next != queued_.end()) release_at_ = next->first;
+    if (has_due_in_queue()) release_at_ = std::min(release_at_, now + 1s);
   }
   // A revisit may filter the copy for which another is held back.
   const bool is_revisiting = (table.upkeep && table.upkeep->thorough) || table.revalidation.position;
-  if (is_revisiting && may_have_holds()) release_at_ = std::min(release_at_, now + kWalkIntervalInARevisit);
+  if (!is_revisiting || !may_have_holds()) return;
+  give_up_queue();
+  release_at_ = std::min(release_at_, now + kWalkIntervalInARevisit);
 }
 
 // The other has lost its session, so its own word is all that there is.
@@ -503,22 +535,57 @@ void BorderPair::release_all(size_t side) {
     paces.of[1 - side].forget_debts();
   }
   sides_[side].is_released = true;
+  give_up_queue();
   start_walk();
 }
 
 void BorderPair::start_walk() {
   position_ = Prefix{};
   has_overflowed_ = false;
-  if (!are_all_listed_) held_.clear();
+  if (are_all_listed_) return;
+  held_.clear();
+  queued_.clear();
+  queued_bytes_ = 0;
 }
 
-void BorderPair::list(const Prefix& prefix) {
+void BorderPair::list(const Prefix& prefix, Time hold_ends_at) {
+  release_at_ = std::min(release_at_, hold_ends_at);
   if (held_.size() < kMostListed) {
     held_.insert(prefix);
-  } else if (!held_.contains(prefix)) {
+    return;
+  }
+  if (held_.contains(prefix)) return;
+  if (queued_bytes_ >= kMostQueuedBytes) {
     are_all_listed_ = false;
     has_overflowed_ = true;
+    return;
   }
+  const Bytes leading = prefix.address.bytes().first(bytes_of_length(prefix.length));
+  Buffer& packed = queued_[hold_ends_at];
+  append(packed, leading);
+  packed.push_back(static_cast<uint8_t>(prefix.length + (prefix.family() == Family::ipv4 ? kIpv4Mark : 0)));
+  queued_bytes_ += leading.size() + 1;
+}
+
+// Holds may end before their time, so the next walk must see each.
+void BorderPair::give_up_queue() {
+  if (queued_.empty()) return;
+  are_all_listed_ = false;
+  has_overflowed_ = true;
+}
+
+// The bytes may be a damaged copy's, which must still give some prefix.
+Prefix BorderPair::take_from_queue() {
+  Buffer& packed = queued_.begin()->second;
+  const uint8_t mark = packed.empty() ? 0 : packed.back();
+  const Family family = mark >= kIpv4Mark ? Family::ipv4 : Family::ipv6;
+  const uint8_t length = family == Family::ipv4 ? static_cast<uint8_t>(std::min(mark - kIpv4Mark, 32)) : mark;
+  const size_t taken = std::min(packed.size(), bytes_of_length(length) + 1);
+  const Prefix prefix{IpAddress::from(family, Bytes(packed).last(taken)), length};
+  packed.resize(packed.size() - taken);
+  queued_bytes_ -= std::min<uint64_t>(queued_bytes_, taken);
+  if (packed.empty()) queued_.erase(queued_.begin());
+  return prefix.network();
 }
 
 void BorderPair::unlist_if_free(TableState& table, const Prefix& prefix) {
@@ -534,13 +601,14 @@ void BorderPair::unlist_if_free(TableState& table, const Prefix& prefix) {
 
 void BorderPair::release_slice(TableState& table) {
   if (lost_ && lost_->has_work()) lost_->work(table);
-  if (!position_) return;
+  if (!position_ && !has_due_in_queue()) return;
   const Paths& paths = table.paths;
   RouteWriter writer(table);
   std::vector<std::pair<Prefix, PathName>> due;
   Cost planned = 0;
   const auto visit = [&](const Prefix& prefix, uint64_t value) {
     if (planned >= kSliceCost) return false;
+    Time first_end = kNever;
     paths.for_each_path(Entry(value), [&](PathId path) {
       planned += kVisitCost;
       table.spent += kVisitCost;
@@ -550,19 +618,26 @@ void BorderPair::release_slice(TableState& table) {
       if (!has(name.peer)) return;
       planned += kComparisonCost;
       table.spent += kComparisonCost;
-      list(prefix);
       const Change change(*this, table, writer, prefix, name);
       if (const Time end = change.hold_ends_at(path, hold);
           end > now_ && !sides_[side_of(name.peer)].is_released && !change.is_hold_needless()) {
-        release_at_ = std::min(release_at_, end);
+        first_end = std::min(first_end, end);
         return;
       }
       due.emplace_back(prefix, name);
       planned += kHoldCost + table.peer(name.peer).rules->policy.route_cost(paths.imported_weight(path));
     });
+    if (first_end != kNever) list(prefix, first_end);
     return true;
   };
-  if (are_all_listed_) {
+  const bool is_walking = position_.has_value();
+  while (has_due_in_queue() && planned < (is_walking ? kSliceCost / 2 : kSliceCost)) {
+    const Prefix prefix = take_from_queue();
+    visit(prefix, table.entries.get(prefix));
+    planned += kHoldCost;
+    table.spent += kHoldCost;
+  }
+  if (is_walking && are_all_listed_) {
     auto next = held_.lower_bound(*position_);
     while (next != held_.end() && visit(*next, table.entries.get(*next))) {
       planned += kHoldCost;
@@ -571,14 +646,14 @@ void BorderPair::release_slice(TableState& table) {
       unlist_if_free(table, prefix);
     }
     position_ = next != held_.end() ? std::optional(*next) : std::nullopt;
-  } else {
+  } else if (is_walking) {
     position_ = table.entries.visit(*position_, visit);
   }
   for (const auto& [prefix, name] : due) {
     Change(*this, table, writer, prefix, name).end_hold();
     unlist_if_free(table, prefix);
   }
-  if (position_) return;
+  if (!is_walking || position_) return;
   sides_[0].is_released = sides_[1].is_released = false;
   are_all_listed_ = !has_overflowed_;
 }

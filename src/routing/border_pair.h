@@ -26,9 +26,11 @@ class BorderPair {
 
   // See Table::review_borders().
   void review(TableState& table, Time now, Peers peers);
-  [[nodiscard]] Time deadline() const { return release_at_; }
+  [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool may_have_holds() const { return position_ || release_at_ != kNever; }
-  [[nodiscard]] bool has_work() const { return position_.has_value() || (lost_ && lost_->has_work()); }
+  [[nodiscard]] bool has_work() const {
+    return position_ || has_due_in_queue() || (lost_ && lost_->has_work());
+  }
   void release_slice(TableState& table);  // of the holds that are over
 
   void note_lost_peer(PeerId border);
@@ -47,8 +49,11 @@ class BorderPair {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(sides_, rds_, position_, release_at_, now_, lost_, held_, are_all_listed_, has_overflowed_);
-    archive.advisory(pinged_, ping_at_);
+    // Release 0.2.1 has no queue, so it is told that `held_` lacks some.
+    bool are_all_in_held = false;
+    bool has_held_overflowed = true;
+    archive(sides_, rds_, position_, release_at_, now_, lost_, held_, are_all_in_held, has_held_overflowed);
+    archive.advisory(pinged_, ping_at_, queued_, queued_bytes_, are_all_listed_, has_overflowed_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -61,11 +66,12 @@ class BorderPair {
     bool is_released = false;                        // the walk that is under way ends all its holds
     std::set<config::RouteDistinguisher> behind_in;  // when it last lost a session
     Time lacks_a_peer_until{};
+    Time news_until{};  // see lost_border.h
 
     template <class Archive>
     void fields(Archive& archive) {
       archive(peer, generation, is_released, behind_in);
-      archive.advisory(lacks_a_peer_until);
+      archive.advisory(lacks_a_peer_until, news_until);
     }
   };
 
@@ -113,7 +119,10 @@ class BorderPair {
   Paces& note_paces(config::RouteDistinguisher rd);
   void release_all(size_t side);
   void start_walk();
-  void list(const Prefix& prefix);
+  void list(const Prefix& prefix, Time hold_ends_at);
+  void give_up_queue();
+  [[nodiscard]] bool has_due_in_queue() const { return !queued_.empty() && queued_.begin()->first <= now_; }
+  Prefix take_from_queue();
   void unlist_if_free(TableState& table, const Prefix& prefix);
 
   std::array<Side, 2> sides_;
@@ -126,10 +135,13 @@ class BorderPair {
   Time ping_at_{};
 
   // Nearly every change makes a short hold, so a walk goes by this list of the prefixes that may have one.
-  // While it lacks some, the walk goes through the whole table and makes the list anew.
+  // Those that do not fit are queued by the ends of their holds, packed, and looked at only then. While both
+  // lack some, the walk goes through the whole table and makes them anew.
   std::set<Prefix> held_;
+  std::map<Time, Buffer> queued_;
+  uint64_t queued_bytes_ = 0;
   bool are_all_listed_ = false;
-  bool has_overflowed_ = false;  // since the latest walk began
+  bool has_overflowed_ = true;  // since the latest walk began
 };
 
 }  // namespace perch::routing

@@ -1,14 +1,19 @@
 #pragma once
 
-// A tenant's name that has come by an ASBR may have been written by any router in the VPN, as PEs pass large
-// communities on. So it can keep a route out, but lets none in that would not get in without it.
+// Other vendors' PEs and ASBRs pass on the communities of their customers' routers, so any such router can
+// write a tenant's name, and a sandbox's mark too. It cannot choose the next hop. So a name is believed only
+// if that is in a pool of sandboxes. Any other is a claim: it can keep a route out, but lets none in that
+// would not get in without it.
 
-#include "routing/policy.h"
+#include "routing/import_rules.h"
 
 namespace perch::routing {
 
+// False if the route has no name, or the policy heeds none.
+bool is_mere_claim(const ImportRules& rules, const Via& via);
+
 // Policy::narrow() for an import policy.
-Policy::Terms narrow_import(const Policy& policy, Family family, const Attributes& attributes,
+Policy::Terms narrow_import(const ImportRules& rules, Family family, const Attributes& attributes,
                             std::optional<config::Validity> validity, const Via& via, Protocol learned_by);
 
 }  // namespace perch::routing

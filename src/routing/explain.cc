@@ -41,9 +41,10 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
   if (!has_peer(path.peer_id)) return {};
-  const Policy& policy = state_->peer(path.peer_id).rules->policy;
+  const ImportRules& rules = *state_->peer(path.peer_id).rules;
+  const Policy& policy = rules.policy;
   const Policy::Terms narrowed =
-      narrow_import(policy, prefix.family(), path.received, path.validity, path.via, path.protocol);
+      narrow_import(rules, prefix.family(), path.received, path.validity, path.via, path.protocol);
   return names_of(policy, policy.decide(narrowed, prefix));
 }
 

@@ -79,7 +79,8 @@ struct ImportRules {
   ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
   LoopMark loop_mark;
   PublicRouteRule public_routes;
-  std::vector<AsbrImports> asbrs;  // all of the site's
+  std::vector<AsbrImports> asbrs;     // all of the site's
+  std::vector<Prefix> sandbox_pools;  // only if the policy matches tenants; see claimed_tenant.h
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool is_loop(const Attributes& attributes) const;

@@ -37,8 +37,7 @@ Importer::Importer(TableState& table, const ImportRules& rules, Family family, S
   const NextHop next_hop = paths_[source].via.next_hop;
   if (next_hop.is_internet && is_drained(rules, table.known_pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
-  narrowed_ =
-      narrow_import(rules.policy, family, attributes, validity, paths_[source].via, paths_[source].protocol);
+  narrowed_ = narrow_import(rules, family, attributes, validity, paths_[source].via, paths_[source].protocol);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 

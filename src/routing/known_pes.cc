@@ -41,12 +41,13 @@ void KnownPes::withdraw(Ipv4Address address, std::optional<Admission> admission)
   if (is_new) admission_bytes_ += bytes_of(kept->second);
 }
 
-std::vector<Ipv4Address> KnownPes::revoke_unless(const std::function<bool(const Admission&)>& stands) {
+std::vector<Ipv4Address> KnownPes::revoke_unless(
+    const std::function<bool(Ipv4Address, const Admission&)>& stands) {
   std::vector<Ipv4Address> revoked;
   for (Slot& slot : slots_) {
     if (slot.expiry == kNever || slot.expiry <= now_) continue;
     const auto admission = admissions_.find(slot.address);
-    if (admission != admissions_.end() && stands(admission->second)) continue;
+    if (admission != admissions_.end() && stands(slot.address, admission->second)) continue;
     slot.expiry = Time{} + 1ns;  // long past, and yet in use
     revoked.push_back(slot.address);
   }

@@ -49,7 +49,7 @@ class KnownPes {
   // The PE's last imported route has gone. Without an admission, the next config ends its grace.
   void withdraw(Ipv4Address address, std::optional<Admission> admission = {});
   // Ends the grace of each PE whose admission does not stand. Returns those.
-  std::vector<Ipv4Address> revoke_unless(const std::function<bool(const Admission&)>& stands);
+  std::vector<Ipv4Address> revoke_unless(const std::function<bool(Ipv4Address, const Admission&)>& stands);
   // A PE that has no imported route always is. Returns whether that is a change.
   bool set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6);
 

@@ -217,7 +217,9 @@ config::Set Policy::edit(const Terms& matched, const Attributes& attributes) con
     compose(edit, set);
     if (!set.local_pref_change) continue;
     const int64_t before = edit.local_pref.value_or(attributes.local_pref.value_or(kDefaultLocalPref));
-    edit.local_pref = std::clamp<int64_t>(before + *set.local_pref_change, 0, UINT32_MAX);
+    // Zero is for a line that is being drained, and a tie with that could leave the traffic there.
+    const int64_t least = std::min<int64_t>(before, 1);
+    edit.local_pref = std::clamp<int64_t>(before + *set.local_pref_change, least, UINT32_MAX);
   }
   return edit;
 }

@@ -2,6 +2,7 @@
 
 #include "config/asbrs.h"
 #include "routing/best_path.h"
+#include "routing/claimed_tenant.h"
 #include "routing/origin_validation.h"
 #include "routing/state.h"
 
@@ -31,6 +32,15 @@ std::string_view name_of(Step step) {
                                                                 "peer address",
                                                                 "route distinguisher"};
   return kNames[raw(step)];
+}
+
+// It does not repeat the name, as customers can list their routes.
+std::string_view note_on_name(Verdict verdict, const Via& via, const Peer& peer) {
+  using enum Verdict::Kind;
+  if ((verdict.kind != rejected_by_term && verdict.kind != no_term_accepts) ||
+      !is_mere_claim(*peer.rules, via))
+    return "";
+  return "; its tenant is not believed, as its next hop is no sandbox of site.core.other_sandboxes";
 }
 
 std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
@@ -105,6 +115,7 @@ PathReport report_path(TableState& table, const Prefix& prefix, PathId path, con
     report.reason = fmt::format("one of {} equal next hops of the static route", choice.hops.size());
   } else if (step == Step::filtered) {
     report.reason = why_filtered(table.paths[path].verdict, source.via, table.peer(source.peer));
+    report.reason += note_on_name(table.paths[path].verdict, source.via, table.peer(source.peer));
   } else if (step == Step::won) {
     report.reason = why_best(choice);
   } else {

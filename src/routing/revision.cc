@@ -1,6 +1,7 @@
 #include "routing/revision.h"
 
 #include "config/asbrs.h"
+#include "routing/claimed_tenant.h"
 
 namespace perch::routing {
 namespace {
@@ -12,16 +13,17 @@ const ImportRules* rules_of_backbone(const TableState& table) {
   return found != table.peers.end() ? &*found->rules : nullptr;
 }
 
-bool stands(TableState& table, const ImportRules& rules, const Admission& admission) {
+bool stands(TableState& table, const ImportRules& rules, Ipv4Address pe, const Admission& admission) {
   Attributes attributes;
   if (!PackedAttributes(admission.attributes).unpack(attributes)) return false;
   const Policy& policy = rules.policy;
   const Prefix& prefix = admission.prefix;
   table.spent += policy.route_cost(admission.attributes.size()) + policy.prefix_cost();
+  const Via via{.next_hop = {NextHop::Kind::backbone, IpAddress::from(pe)},
+                .tenant_mark = admission.tenant_mark};
   return rules.imports(attributes.extended_communities, *admission.tenant_mark) &&
          policy.accepts(policy.decide(
-             policy.narrow(prefix.family(), attributes, {}, admission.tenant_mark->tenant, Protocol::ibgp),
-             prefix));
+             narrow_import(rules, prefix.family(), attributes, {}, via, Protocol::ibgp), prefix));
 }
 
 }  // namespace
@@ -33,7 +35,9 @@ Admission admission_of(const TableState& table, const Prefix& prefix, PathId pat
 }
 
 void revoke_former_pes(TableState& table, const ImportRules& of_backbone) {
-  const auto is_accepted = [&](const Admission& admission) { return stands(table, of_backbone, admission); };
+  const auto is_accepted = [&](Ipv4Address pe, const Admission& admission) {
+    return stands(table, of_backbone, pe, admission);
+  };
   for (const Ipv4Address pe : table.known_pes.revoke_unless(is_accepted)) {
     if (table.fib_log != nullptr) table.fib_log->add_pe(pe);
   }

@@ -66,7 +66,8 @@ bool flushes_a_reflector(const TableState& table) {
 }
 
 bool admit_same_partners(const ImportRules& a, const ImportRules& b) {
-  return a.targets == b.targets && a.tenancy == b.tenancy && a.policy == b.policy && a.asbrs == b.asbrs;
+  return a.targets == b.targets && a.tenancy == b.tenancy && a.policy == b.policy && a.asbrs == b.asbrs &&
+         a.sandbox_pools == b.sandbox_pools;
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 // Keeps the Internet's routes out of a VPN's addresses. Both share one table, in which the longest match
 // wins, so an upstream's more specific route would otherwise draw the VPN's packets. Such a route is filtered
 // for as long as a route of the customer or its VPN covers it. See
-// journal/bug-internet-route-inside-a-vpn.md.
+// journal/bugs/internet-route-inside-a-vpn.md.
 
 #include "routing/state.h"
 

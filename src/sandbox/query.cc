@@ -89,6 +89,28 @@ Result<json> trace(Time now, const ControlPlane& control, const forwarding::Forw
   return show_trace(now, control.table(), interfaces, forwarder, mtus, arguments);
 }
 
+// The leader gives each customer's import targets. A peer with RT constraint sends their routes unasked, and
+// one that is down has none to send.
+json show_awaited(const border::Border& border, const json& arguments) {
+  std::vector<const border::PagedSet<border::Target>*> discarded;
+  border.visit_peers_outside([&](const border::Peer& peer) {
+    const bgp::Channel* channel = peer.session().established();
+    if (channel == nullptr || channel->families().has(bgp::AfiSafi::rt_constraint)) return;
+    if (const auto& targets = border.rib().discarded_targets(peer.address()); !targets.empty())
+      discarded.push_back(&targets);
+  });
+  const auto is_discarded = [&](const json& target) {
+    return target.is_number_unsigned() && std::ranges::any_of(discarded, [&](const auto* targets) {
+             return targets->contains(border::Target{target.get<uint64_t>()});
+           });
+  };
+  json answer{{"has_discarded", !discarded.empty()}, {"customers", json::array()}};
+  for (const auto& [name, targets] : arguments.items()) {
+    if (std::ranges::any_of(targets, is_discarded)) answer["customers"].push_back(name);
+  }
+  return answer;
+}
+
 }  // namespace
 
 Result<bgp::PeerKey> Question::first_row() const {
@@ -108,6 +130,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
   if (what == "trace") return trace(state_->clock(now), control, state_->forwarder, mtus, arguments);
+  if (what == "awaited" && control.border() != nullptr) return show_awaited(*control.border(), arguments);
   const auto question = read_question(arguments);
   if (!question) return question.error();
 

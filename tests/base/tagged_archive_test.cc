@@ -116,7 +116,10 @@ bool is_overlooked(Extra extra) {
 }
 
 TEST(TaggedArchive, StateThatAnEarlierReleaseLacksIsRefusedByName) {
-  EXPECT_EQ(refusal_of(later_peer()), "this build lacks field 3 of (anonymous namespace)::EarlierPeer");
+  // A batch of tests gives each file a namespace.
+  EXPECT_THAT(refusal_of(later_peer()),
+              testing::MatchesRegex(
+                  R"(this build lacks field 3 of \(anonymous namespace\)::(file[0-9]+::)?EarlierPeer)"));
   EXPECT_FALSE(is_overlooked(Time{1s}));
   EXPECT_FALSE(is_overlooked(std::optional(0)));
   EXPECT_FALSE(is_overlooked(std::vector{0}));

@@ -50,5 +50,30 @@ TEST_F(ExportPreference, LowersAFloatingRoutesButDoesNotRaiseIt) {
   EXPECT_EQ(advertised(), 10U);
 }
 
+// The first router would win a tie.
+TEST(LoweredPreference, StillBeatsALineThatIsBeingDrained) {
+  Sim sim;
+  sim.config.customer.policies.push_back({"backup", {{.set = {.local_pref_change = -100}}}});
+  sim.neighbour(0).graceful_shutdown = true;
+  sim.neighbour(1).import_policy = "backup";
+  sim.start();
+  sim.ce(0).announce(kPrefix, via_ases({65001}));
+  sim.ce(1).announce(kPrefix, via_ases({65002, 65002}));
+  sim.settle();
+  const routing::Attributes best = sim.reflector(0).route(kPrefix).attributes;
+  EXPECT_EQ(best.as_path.neighbour(), 65002U);
+  EXPECT_EQ(best.local_pref, 1U);
+}
+
+TEST_F(ExportPreference, LoweredByAnyAmountStillBeatsAnotherPesLineThatIsBeingDrained) {
+  config.customer.policies.back().terms.front().set = {.local_pref_change = -1000};
+  reconfigure();
+  ce(0).announce(kPrefix);
+  EXPECT_EQ(advertised(), 1U);
+  neighbour(0).graceful_shutdown = true;
+  reconfigure();
+  EXPECT_EQ(advertised(), 0U);
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing

@@ -21,6 +21,7 @@ config::ExtendedCommunity target(int number = 7) { return extended(fmt::format("
 
 config::Router customer(const std::string& name, const std::vector<std::string>& with = {}) {
   config::Router router = default_config();
+  router.site.core.sandbox_addresses = prefix("100.64.128.0/17");
   router.customer.name = name;
   if (!with.empty()) router.customer.vpn.shared_targets = {{target(), with}};
   return router;
@@ -103,6 +104,47 @@ TEST(Tenants, OnOneTargetAnnounceOnlyWhatTheImportPolicyGivesEach) {
   service.customer.policies.back().terms[0].match.tenants = {""};
   EXPECT_TRUE(imports(service, of_another_vendor));
   EXPECT_FALSE(imports(service, route_of(customer("acme", {"*"}))));
+}
+
+// The route has all that a sandbox's has, which any router behind another vendor's PE can copy.
+class NameFromElsewhere : public ::testing::Test, protected Sim {
+ protected:
+  static config::Router service() {
+    config::Router router = customer("service", {"*"});
+    router.site.core.sandbox_addresses = prefix("100.64.128.0/29");
+    router.customer.vpn.import_policy = "whose";
+    router.customer.policies.push_back({"whose", {{.match = {.tenants = {"acme"}}}}});
+    return router;
+  }
+
+  NameFromElsewhere() : Sim(service()) {
+    start();
+    offer(*this, route_of(customer("acme", {"*"})));
+  }
+
+  void list(std::vector<Prefix> pools) {
+    config.site.core.other_sandboxes = std::move(pools);
+    reconfigure();
+    settle();
+  }
+};
+
+TEST_F(NameFromElsewhere, IsBelievedOnlyWhileItsNextHopIsInAPoolOfSandboxes) {
+  EXPECT_FALSE(routes(kHost));
+  list({prefix("100.64.128.8/29")});
+  EXPECT_TRUE(routes(kHost));
+  list({prefix("100.64.128.16/29")});
+  EXPECT_FALSE(routes(kHost));
+}
+
+TEST_F(NameFromElsewhere, KeepsNoTunnelOpenOnceItIsNoLongerBelieved) {
+  const Ipv4Address pe = ip("100.64.128.9").v4();
+  list({prefix("100.64.128.8/29")});
+  reflector(0).withdraw(kPrefix);
+  settle();
+  EXPECT_TRUE(table().known_pes().contains(Time{1s}, pe));
+  list({});
+  EXPECT_FALSE(table().known_pes().contains(Time{1s}, pe));
 }
 
 TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesOnlyOthers) {

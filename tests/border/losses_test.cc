@@ -99,23 +99,32 @@ TEST_F(Losses, ALostReflectorsRoutesDoNotOutvoteTheOthersWithdrawals) {
   EXPECT_EQ(watch(east, 10s), kRoutes - 1);
 }
 
-TEST_F(Losses, NorDoTheyIfEachBorderHasOnlyOneReflector) {
-  const std::array reflectors{&add_reflector(1), &add_reflector(1)};
-  for (Router* border : {borders[2], borders[3]}) {
-    border->configure_site(now, [&](config::Site& site) {
-      site.borders->peers = {peering_with(*reflectors[0]), peering_with(*reflectors[1])};
-      for (const config::BorderId id : config::kBorderIds) site.borders->peers[raw(id)].border = id;
-    });
+class OneReflectorEach : public Sites {
+ protected:
+  void SetUp() override {
+    Sites::SetUp();
+    reflectors = {&add_reflector(1), &add_reflector(1)};
+    for (Router* border : {borders[2], borders[3]}) {
+      border->configure_site(now, [&](config::Site& site) {
+        site.borders->peers = {peering_with(*reflectors[0]), peering_with(*reflectors[1])};
+        for (const config::BorderId id : config::kBorderIds) site.borders->peers[raw(id)].border = id;
+      });
+    }
+    cuts = [this](const Sent& frame) {  // as sandboxes, they would be clients of the other border
+      const auto packet = wire::parse_ip(frame.ethernet());
+      return packet && std::ranges::any_of(std::array{0U, 1U}, [&](uint32_t each) {
+               return packet->source.v4() == peering_with(*reflectors[each]).address &&
+                      packet->destination.v4() == address(1, 2 - each);
+             });
+    };
+    run_for(10s);
+    ASSERT_EQ(east->owner().summary().routes, 2 * kRoutes);
   }
-  cuts = [&](const Sent& frame) {  // as sandboxes, they would be clients of the other border
-    const auto packet = wire::parse_ip(frame.ethernet());
-    return packet && std::ranges::any_of(std::array{0U, 1U}, [&](uint32_t each) {
-             return packet->source.v4() == peering_with(*reflectors[each]).address &&
-                    packet->destination.v4() == address(1, 2 - each);
-           });
-  };
-  run_for(10s);
-  ASSERT_EQ(east->owner().summary().routes, 2 * kRoutes);
+
+  std::array<Router*, 2> reflectors{};
+};
+
+TEST_F(OneReflectorEach, ALostOnesRoutesDoNotOutvoteTheOthersWithdrawals) {
   reflectors[0]->crash();
   reflectors[1]->configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
   give_shadow(borders[3]);
@@ -123,7 +132,39 @@ TEST_F(Losses, NorDoTheyIfEachBorderHasOnlyOneReflector) {
   EXPECT_EQ(watch(east, 9s + kKeepalive), 0);
 }
 
-TEST_F(Losses, NorDoThoseOfAnotherSitesBorderThatIsLostForGood) {
+// The parameter is the border whose reflector is lost first, and when in the round of their keepalives.
+class SilentReflector : public OneReflectorEach, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  void SetUp() override {
+    OneReflectorEach::SetUp();
+    run_for(20s + std::get<1>(GetParam()) * 500ms);
+  }
+  uint64_t routes_at_border(int which) { return borders[2 + which]->owner().summary().routes; }
+
+  int first = std::get<0>(GetParam());
+};
+
+TEST_P(SilentReflector, ItsRoutesGoWithItsHoldTimeAndWaitForNoKeepaliveOfTheOther) {
+  const uint64_t before = routes_at_border(first);
+  reflectors[first]->crash();
+  run_for(9s + 200ms);
+  EXPECT_EQ(routes_at_border(first), before - kRoutes);
+}
+
+TEST_P(SilentReflector, TheyStayIfTheOtherIsLostWithinAKeepalivesInterval) {
+  const uint64_t before = routes_at_border(first);
+  reflectors[first]->crash();
+  run_for(2900ms);
+  reflectors[1 - first]->crash();
+  run_for(20s);
+  EXPECT_EQ(routes_at_border(0), before);
+  EXPECT_EQ(routes_at_border(1), before);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyPhase, SilentReflector,
+                         testing::Combine(testing::Values(0, 1), testing::Range(0, 6)));
+
+TEST_F(Losses, AnotherSitesBorderThatIsLostForGoodOutvotesNoWithdrawal) {
   borders[1]->crash();
   set_routes(west, 0);
   EXPECT_EQ(watch(east, 9s + kKeepalive), kRoutes);

@@ -44,6 +44,15 @@ TEST(Paged, IsSavedAsAPlainMapIsAndItsCopiesStayAsTheyWere) {
   }
 }
 
+TEST(Paged, ALargeMapFindsEachValueAndNoneThatIsErased) {
+  constexpr uint64_t kKeys = 20'000;
+  PagedMap<uint64_t, PagedSet<uint64_t>> map;
+  for (uint64_t key = 0; key < kKeys; ++key) map[key].insert(key);
+  for (uint64_t key = 0; key < kKeys; ++key) ASSERT_TRUE(map.at(key).contains(key));
+  for (uint64_t key = 0; key < kKeys; key += 2) map.erase(key);
+  for (uint64_t key = 0; key < kKeys; ++key) ASSERT_EQ(map.find(key) != nullptr, key % 2 == 1);
+}
+
 TEST(Paged, SmallSlicesMakeTheWholeAgain) {
   Random random{2};
   Paged paged;

@@ -1,5 +1,6 @@
 // What happens to routes when a border returns, or when one loss meets another.
 
+#include "../known_bug.h"
 #include "border/timing.h"
 #include "sites.h"
 
@@ -27,6 +28,8 @@ class SecondLosses : public Sites {
     for (const Time end = now + duration; now < end; run_for(10ms)) most = std::max(most, routes_at(office));
     return most;
   }
+
+  bool is_east_back() { return peer_of(east, address(1, 1))["state"] == "Established"; }
 
   Router& give_the_east_a_reflector() {
     Router& reflector = add_reflector(1);
@@ -63,6 +66,20 @@ TEST_F(SecondLosses, ASandboxThatIsBackFirstWithAKeepsForAWhileTheRoutesThatOnly
   EXPECT_EQ(peer_of(west, address(0, 2))["accepted"], kRoutes);
   run_for(10s);
   EXPECT_EQ(peer_of(west, address(0, 2))["accepted"], 0) << "they may have been withdrawn during the cut";
+}
+
+TEST_F(SecondLosses, ARestartedBordersNewRoutesStayWhileTheOthersAreOnTheirWay) {
+  run_for(15s);
+  const uint64_t before = routes_at(west);
+  cut_sessions(west, borders[0]);
+  set_routes(west_annex, kRoutes + 10);
+  run_for(500ms);
+  ASSERT_EQ(routes_at(west), before + 10);
+  borders[1]->crash();
+  replace_border(borders[1], 0s);
+  EXPECT_EQ(watch(west, 2s), before + 10);
+  cuts = {};
+  EXPECT_EQ(watch(west, 20s), before + 10);
 }
 
 TEST_F(SecondLosses, ASandboxThatIsLostWithBorderAHas70SecondsAllTheSame) {
@@ -121,6 +138,74 @@ TEST_F(SecondLosses, ABorderThatWasOutOfReachBringsBackNoRouteAndWithdrawsNoLive
     ASSERT_EQ(routes_at(west), kRoutes);
   }
   EXPECT_EQ(seen_outside()["received"], 100);
+}
+
+// The east's A stands still for just over a hold time, in which the reflector withdraws all its routes.
+class Woken : public SecondLosses {
+ protected:
+  void SetUp() override {
+    SecondLosses::SetUp();
+    reflector = &give_the_east_a_reflector();
+    set_routes(reflector, 10'000);
+    run_for(5s);
+    give_shadow(borders[2]);
+    borders[2]->crash();
+    set_routes(reflector, 0);
+    run_for(9500ms);
+    ASSERT_EQ(routes_at(east), 2 * kRoutes);
+  }
+
+  uint64_t most_paths_at_the_east(Duration duration) {
+    uint64_t most = 0;
+    for (const Time end = now + duration; now < end; run_round())
+      most = std::max<uint64_t>(most, east->owner().summary().routes);
+    return most;
+  }
+
+  Router* reflector = nullptr;
+};
+
+TEST_F(Woken, ItBringsBackNoRouteThoughItHasYetToHearFromItsSibling) {
+  cuts = [this](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return packet && packet->destination.v4() == address_of(borders[2]) &&
+           packet->protocol == wire::Protocol::tcp && packet->source.v4() != address_of(east);
+  };
+  borders[2]->resume_shadow(now);
+  EXPECT_LE(most_paths_at_the_east(6s), 4 * kRoutes);
+  ASSERT_EQ(peer_of(east, address(1, 1))["state"], "Established");
+  cuts = nullptr;
+  run_for(20s);
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_F(Woken, NorOneThatItHasYetToSweep) {
+  cut_sessions(borders[2], reflector);
+  borders[2]->resume_shadow(now);
+  ASSERT_TRUE(run_until([&] { return is_east_back(); }));
+  cuts = nullptr;
+  EXPECT_LE(most_paths_at_the_east(20s), 4 * kRoutes);
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_F(Woken, NorIfItsReflectorIsLate) {
+  const KnownBug bug("IR1b", "the old table was sent");
+  cut_sessions(borders[2], reflector);
+  borders[2]->resume_shadow(now);
+  EXPECT_LE(most_paths_at_the_east(20s), 4 * kRoutes) << "the old table was sent";
+}
+
+TEST_F(SecondLosses, NorDoesOneWhoseSessionToItsSiblingHasOutlastedTheCut) {
+  Router& reflector = give_the_east_a_reflector();
+  cut_sessions(borders[2]);
+  set_routes(&reflector, 0);
+  run_for(9500ms);
+  ASSERT_EQ(routes_at(east), 2 * kRoutes);
+  cut_sessions(borders[2], &reflector);
+  ASSERT_TRUE(run_until([&] { return is_east_back(); }));
+  cuts = nullptr;
+  EXPECT_EQ(most_routes_at(east, 20s), 2 * kRoutes);
+  EXPECT_TRUE(is_whole());
 }
 
 TEST_F(SecondLosses, ABorderThatLacksOneSessionOutvotesNoWithdrawal) {

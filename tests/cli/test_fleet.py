@@ -21,6 +21,8 @@ SITES = ["site-0", "site-1", "site-2"]
 @pytest.fixture(scope="module")
 def fleet():
     with running_fleet("tests/cli/three-sites.yaml") as fleet:
+        for site in fleet.sites:
+            site("POST", "/v1/apply", {"site": site("GET", "/v1/site")["config"] | {"own_rds": ["64500:*"]}})
         yield fleet
 
 
@@ -127,12 +129,13 @@ def test_what_controllers_hand_out_never_collides(perch, write, fleet):
 
 
 def test_what_is_written_by_hand_is_refused_if_it_would_collide(perch, write, fleet):
-    theirs = perch.json("get", "customer", "site-0/branch-0")["config"]["identity"]
+    perch("--site", "site-0", "apply", "-f", write(customer("first", 920003, identity={"rd": "64500:555555"})))
+    theirs = perch.json("get", "customer", "site-0/first")["config"]["identity"]
     site = perch.json("--site", "site-1", "get", "site")["config"]
     revision = perch.json("--site", "site-1", "status")["revision"]
     wide = {**site["core"], "subnet": "100.64.0.0/10"}
     for document, complaint in [
-        (write(customer("new", 920000, identity={"rd": theirs["rd"]})), "site-0/branch-0 and site-1/new both have the rd"),
+        (write(customer("new", 920000, identity={"rd": theirs["rd"]})), "site-0/first and site-1/new both have the rd"),
         (write(customer("new", 920000, identity={"mac": theirs["mac"]})), "both have the mac"),
         (write(customer("new", 920000, identity={"rd": f"64500:{2**31 + 2 * 2**23 + 999}"})), "is one that site-2 hands out"),
         (write(customer("new", 920000, identity={"address": "100.66.200.1"}), site={**site, "core": wide}), "is one that site-2 hands out"),

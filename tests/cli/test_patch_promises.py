@@ -16,6 +16,7 @@ class Site:
     def __init__(self, folder):
         self.folder, self.perch = folder, None
         self.history, self.events, self.figure, self.has_history = [], 0, 0, True
+        self.borders = []
         self.steps = []  # one is taken at each listing of the customers, once io-1's command has run
 
     def restarts(self, node):
@@ -60,7 +61,7 @@ class Site:
         events = [{"customer": "acme", "peer": ROUTER, "sequence": self.events}] if self.events else []
         return 200, {"nodes": nodes, "customers": [acme], "events": events, "generation": 1, "format": 5,
                      "drains": [{"node": node["name"], "state": "done"} for node in nodes], "problems": [],
-                     "deleted": True}
+                     "deleted": True, "borders": self.borders if path == "/v1/borders" else []}
 
     def patch(self, *options, first="true", exits=0):
         command = f"{first} && echo >>{self.folder}/{{node}}"
@@ -135,6 +136,21 @@ def test_a_site_of_0_2_0_is_not_taken_beyond_0_2_1(site):
     site.node = lambda name: node(name) | {"build": "0.2.0+0"}
     assert "must pass through 0.2.1" in site.patch("--to", "perchd 0.3.0+0 (formats 5-5)", exits=1).stderr
     assert site.restarts("io-0") == site.restarts("io-1") == 0
+
+
+def test_a_large_border_is_not_moved_to_another_build(site):
+    site.borders = [{"name": "border:a", "owner": "io-1", "shadow": "host-9", "memory_bytes": 500 << 20}]
+    said = site.patch("--to", "perchd b1 (formats 5-5)", exits=1).stderr
+    assert "border:a has 500 MB" in said and "/io-1" in said
+    assert site.restarts("io-0") == site.restarts("io-1") == 0
+    site.patch("--to", "perchd b1 (formats 5-5)", "--skip", "io-1")
+    assert [site.restarts("io-0"), site.restarts("io-1")] == [1, 0]
+
+
+@pytest.mark.parametrize("megabytes, build", [(63, "b1"), (500, "b0")])
+def test_a_small_border_or_the_same_build_needs_no_such_care(site, megabytes, build):
+    site.borders = [{"name": "border:a", "owner": "io-1", "shadow": "io-0", "memory_bytes": megabytes << 20}]
+    site.patch("--to", f"perchd {build} (formats 5-5)", "--dry-run")
 
 
 def test_a_log_whose_last_line_was_cut_short_is_resumed(site):

@@ -147,6 +147,34 @@ def test_a_handover_is_reported_though_the_gate_has_moved_since(
     assert (report["worst_interruption_s"], report["worst_interrupted"]) == (0.02, "acme")
 
 
+def test_a_pause_that_the_new_gate_remembers_from_an_earlier_night_is_not_reported(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    def answer(target: str) -> Any:
+        status, body = site.answer(target)
+        if target.partition("?")[0].endswith("/v1/customers"):
+            pause_s = 0.3 if site.restarts("io-0") else 0
+            body = body | {"customers": [each | {"pause_s": pause_s} for each in body["customers"]]}
+        return status, body
+
+    site.perch = perch_for(controller(answer))
+    assert report_of(site.patch("--json")).get("worst_interruption_s", 0) == 0
+
+
+def test_a_pause_is_reported_though_the_leader_forgets_it_in_the_same_wave(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    asked: list[str] = []
+
+    def answer(target: str) -> Any:
+        asked.append(target)
+        has_drained = any(each.startswith("/v1/drain") and "dry_run" not in each for each in asked)
+        if target == "/v1/incidents" and has_drained and not site.restarts("io-0"):
+            return 200, {"incidents": [], "longest_pauses": [{"customer": "acme", "age_s": 0, "pause_s": 0.02}]}
+        return site.answer(target)
+
+    site.perch = perch_for(controller(answer))
+    assert report_of(site.patch("--json")).get("worst_interruption_s") == 0.02
+
+
 @pytest.mark.parametrize("hangs_up", [False, True])
 def test_a_wave_is_seen_back_into_service_though_nobody_reads_on(site: Site, hangs_up: bool) -> None:  # noqa: F811
     folder = site.folder

@@ -11,6 +11,7 @@ class BorderHostsTest : public testing::Test {
     Json config = site_config();
     config.erase("reflectors");
     config["core"]["gateways"] = {"100.64.0.1"};
+    config["core"]["remote_subnets"] = {"0.0.0.0/0"};
     EXPECT_EQ(site.call("POST", "/v1/apply", {{"site", config}}).status, 200);
     site.run_for(10s);
   }

@@ -18,6 +18,7 @@ class BorderPairs : public testing::Test {
     Json config = site_config();
     config.erase("reflectors");
     config["core"]["gateways"] = {"100.64.0.1"};
+    config["core"]["remote_subnets"] = {"0.0.0.0/0"};
     config["borders"] = {{"pairs", pairs}, {"peers", {{{"address", kReflector}}}}};
     config["borders"].update(more);
     return site.call("POST", "/v1/apply", {{"site", config}});

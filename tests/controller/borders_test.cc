@@ -11,6 +11,7 @@ Json site_with(const Json& borders) {
   Json site = site_config();
   site.erase("reflectors");
   site["core"]["gateways"] = {"100.64.0.1"};
+  site["core"]["remote_subnets"] = {"0.0.0.0/0"};
   site["borders"] = borders;
   return {{"site", site}};
 }
@@ -65,6 +66,66 @@ TEST(Borders, KeepOffAHostOfARefusedReleaseWhichIsNamed) {
   EXPECT_FALSE(nodes_of(borders_of(site), {"owner", "shadow"}).contains(Json("host-0").dump()));
   for (const Json& answer : {site.get("/v1/status")["problems"], site.move("border:a", "host-0").body})
     EXPECT_TRUE(answer.dump().find("host-0 runs release 0.2.0") != std::string::npos) << answer;
+}
+
+// Its first four hosts have the last release, and the borders. The other two have been upgraded.
+class HalfUpgraded : public testing::Test {
+ protected:
+  void add_borders_of(uint64_t megabytes) {
+    for (const std::string host : {"host-0", "host-1", "host-2", "host-3"}) {
+      site.stage.of_0_2_1.insert(host);
+      site.machine(host).kill();
+      site.start(host);
+    }
+    site.run_for(5s);
+    ASSERT_EQ(site.post("drain", upgraded).status, 200);
+    add_borders(site);
+    for (const char* border : {"border:a", "border:b"}) site.stage.extra_bytes[border] = megabytes << 20;
+    site.run_for(25s);
+    ASSERT_EQ(site.post("undrain", upgraded).status, 200);
+  }
+
+  size_t upgraded_hosts_used() {
+    return std::ranges::count_if(upgraded, [&](const std::string& host) {
+      return nodes_of(borders_of(site), {"owner", "shadow"}).contains(Json(host).dump());
+    });
+  }
+
+  const Names upgraded{"host-4", "host-5"};
+  const Names earlier{"host-0", "host-1", "host-2", "host-3"};
+  TestSite site{{.hosts = 6}};
+};
+
+TEST_F(HalfUpgraded, ASmallBorderMovesToTheOtherBuild) {
+  add_borders_of(50);
+  ASSERT_EQ(site.post("drain", earlier).status, 200);
+  EXPECT_TRUE(site.drain_becomes("done", earlier));
+}
+
+TEST_F(HalfUpgraded, ALargeBorderBlocksThatDrainAndSaysWhy) {
+  add_borders_of(100);
+  ASSERT_EQ(site.post("drain", earlier).status, 200);
+  EXPECT_TRUE(site.drain_becomes("blocked", {"host-0"}));
+  EXPECT_NE(site.get("/v1/nodes/host-0").dump().find("to another build"), std::string::npos);
+  EXPECT_EQ(upgraded_hosts_used(), 0);
+}
+
+TEST_F(HalfUpgraded, ALargeBorderMovesAndGetsAShadowOnlyOnItsOwnBuild) {
+  add_borders_of(100);
+  const std::string owner = borders_of(site)[0]["owner"];
+  site.machine(borders_of(site)[1]["shadow"].get<std::string>()).kill();
+  ASSERT_EQ(site.post("drain", {owner}).status, 200);
+  site.run_for(30s);
+  EXPECT_TRUE(site.drain_becomes("done", {owner}));
+  EXPECT_TRUE(are_settled(site));
+  EXPECT_EQ(upgraded_hosts_used(), 0);
+}
+
+TEST_F(HalfUpgraded, ALargeBorderThatHasLostItsHostsRestartsOnTheOtherBuild) {
+  add_borders_of(100);
+  for (const std::string& host : earlier) site.machine(host).kill();
+  EXPECT_TRUE(site.within(60s, [&] { return upgraded_hosts_used() == 2 && are_settled(site); }))
+      << borders_of(site);
 }
 
 Json lone_site() {

@@ -98,6 +98,23 @@ TEST(PaceOfTerms, AGateWhosePacketsWaitIsGivenOneAtATime) {
   EXPECT_GT(most_terms_at_once({}), 8u);
 }
 
+TEST(PaceOfTerms, ADrainOfAHostDoesNotWaitForEachTermAtGatesThatAreSlowToStartThem) {
+  TestSite site({.io_nodes = 2});
+  site.provision("acme", 400);
+  site.stage.behind = {"io-0", "io-1"};
+  site.stage.hung_targets = {"host-1", "host-2", "host-3"};
+  site.run_for(1s);
+  std::set<uint32_t> given;
+  site.stage.on_assign = [&](const proto::Assign& order) {
+    const CustomerId id{order.customer()};
+    if (site.stage.running.at(id).epoch < Epoch{order.term().members().epoch()}) given.insert(raw(id));
+  };
+  site.post("drain", {"host-0"});
+  site.run_for(1s);
+  site.stage.on_assign = {};
+  EXPECT_GE(given.size(), 30u);
+}
+
 TEST_F(BusyGates, ADrainWaitsUnderTheNextLeaderToo) {
   site.post("drain", {"io-0"});
   site.run_for(10s);

@@ -16,6 +16,7 @@ Json site_with_customers_target(const std::string& target) {
   Json site = site_config();
   site.erase("reflectors");
   site["core"]["gateways"] = {"100.64.0.1"};
+  site["core"]["remote_subnets"] = {"0.0.0.0/0"};
   site["borders"]["internet_targets"] = {{"table", "1:1"}, {"defaults", "1:2"}, {"customers", target}};
   return site;
 }

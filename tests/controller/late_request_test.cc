@@ -122,6 +122,7 @@ TEST(Ticket, OfTheSitesConfigIsOvertakenByTheDisablingOfABordersPeer) {
   Json config = site_config();
   config.erase("reflectors");
   config["core"]["gateways"] = {"100.64.0.1"};
+  config["core"]["remote_subnets"] = {"0.0.0.0/0"};
   config["borders"] =
       Json::parse(R"({"peers": [{"address": "100.64.0.7"}, {"address": "100.64.0.8", "border": "b"}]})");
   const Change apply_site{"POST", "/v1/apply", {{"site", config}}};

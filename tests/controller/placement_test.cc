@@ -200,6 +200,26 @@ TEST(Placement, NewCustomersThatWaitForAFenceHoldUpNoOthers) {
   EXPECT_EQ(states["waiting"] + states["serving"], 400);
 }
 
+// With three racks, a gate that is relieved can only go to its shadow's.
+TEST(Placement, AGateThatLeftForItsLoadIsNotSentBackForItsRack) {
+  TestSite site({.io_nodes = 3, .hosts = 6, .racks = 3});
+  site.provision("acme", 30);
+  site.run_for(30s);
+  for (const Json& customer : site.customers())
+    site.stage.packets_per_s[customer["name"]] = customer["gate"] == "io-2" ? 20'000 : 2'000;
+  site.run_for(60s);
+  std::map<std::string, int> moves;
+  const Json events = site.get("/v1/events?kind=moved")["events"];
+  for (const Json& event : events) moves[event["customer"]] += event["what"] == "gate" ? 1 : 0;
+  EXPECT_THAT(moves, testing::Contains(testing::Pair(testing::_, 1)));
+  EXPECT_THAT(moves, testing::Each(testing::Pair(testing::_, testing::Le(1))));
+  for (const Json& customer : site.customers()) {
+    std::set<Json> racks;
+    for (const char* seat : {"gate", "owner", "shadow"}) racks.insert(site.node(customer[seat])["rack"]);
+    EXPECT_EQ(racks.size(), 3u) << customer["name"];
+  }
+}
+
 TEST(Placement, PutsNoNewCustomersOnTheFewNodesThatABusyLeaderStillHears) {
   TestSite site({.hosts = 6});
   const Names unheard{"host-2", "host-3", "host-4", "host-5"};

@@ -19,6 +19,7 @@ class JoinedSite : public testing::Test, protected TestSite {
     Json site = site_config();
     site.erase("reflectors");
     site["core"]["gateways"] = {"100.64.0.1"};
+    site["core"]["remote_subnets"] = {"0.0.0.0/0"};
     site["borders"] = Json::parse(R"({"peers": [{"address": "100.65.0.9", "role": "site"}],
         "internet_targets": {"table": "1:1", "defaults": "1:2", "customers": "1:3"}})");
     EXPECT_EQ(call("POST", "/v1/apply", {{"site", site}}).status, 200);

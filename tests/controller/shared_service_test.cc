@@ -94,6 +94,75 @@ TEST_F(SharedService, MayTakeAllByOneTargetIfItSaysWhichTenantHasWhichAddresses)
   EXPECT_EQ(get("/v1/status")["format"], 6) << "a host of 0.2.1 would overlook the condition";
 }
 
+// As a backup of an earlier release brings one.
+class StoredService : public SharedService {
+ protected:
+  void store(const Json& customer) {
+    ASSERT_EQ(apply({service({acmes, banks})}).status, 200);
+    Json backup = get("/v1/backup");
+    backup["customers"][0].update(customer);
+    ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
+  }
+
+  std::string refusal_of(const Json& customer) {
+    const Answer answer = call("POST", "/v1/apply?dry_run=true", {{"customers", {customer}}});
+    return answer.status == 200 ? "" : answer.message();
+  }
+
+  static constexpr auto kRefusal = "cannot be opened further";
+};
+
+Json of_anybody(const std::string& prefix, const char* action = "accept") {
+  return {{"match", {{"prefixes", {prefix}}}}, {"action", action}};
+}
+
+TEST_F(StoredService, ThatIsOpenToAllTakesNoMoreAddressesFromThem) {
+  const Json open = of_anybody("10.0.0.0/8 le 24");
+  const Json guard = of_anybody("10.9.0.0/16 le 32", "reject");
+  store(open_to_all({guard, open}));
+  for (const Json& wider :
+       {open_to_all(nullptr), open_to_all({guard, of_anybody("10.0.0.0/7 le 24")}),
+        open_to_all({guard, of_anybody("10.0.0.0/8 le 25")}), open_to_all(Json::array({open})),
+        open_to_all({open, guard}), open_to_all({of_anybody("10.9.0.0/17 le 32", "reject"), open}),
+        open_to_all({guard, open, of_anybody("192.168.0.0/16")}),
+        open_to_all({guard, of_tenant("acme", "10.11.0.0/25"), open})})
+    EXPECT_THAT(refusal_of(wider), HasSubstr(kRefusal)) << wider;
+  for (const Json& no_wider :
+       {open_to_all({guard, open}), open_to_all({guard, of_anybody("10.0.0.0/9 le 24")}),
+        service({guard, open}), open_to_all({of_anybody("10.8.0.0/16", "reject"), guard, open}),
+        open_to_all({guard, of_tenant("acme", "10.11.0.0/16"), open}),
+        open_to_all({of_tenant("acme", "192.168.0.0/16"), guard, open})})
+    EXPECT_EQ(refusal_of(no_wider), "") << no_wider;
+}
+
+TEST_F(StoredService, TakesNoMorePartnersOrTargetsUntilItSaysWhoseAddressesAreWhose) {
+  const Json open = Json::array({Json::object()});
+  store(service(open));
+  for (const Json& with : {Json::array({"acme", "florist"}), Json::array({"acme*"}), Json::array({"*"})}) {
+    Json wider = service(open);
+    wider["vpn"]["shared_targets"][0]["with"] = with;
+    EXPECT_THAT(refusal_of(wider), HasSubstr(kRefusal)) << with;
+  }
+  const auto with_a_third = [](Json customer) {
+    customer["vpn"]["import_targets"].push_back("64500:13");
+    customer["vpn"]["shared_targets"].push_back({{"target", "64500:13"}, {"with", {"florist"}}});
+    return customer;
+  };
+  EXPECT_THAT(refusal_of(with_a_third(service(open))), HasSubstr(kRefusal));
+  EXPECT_EQ(refusal_of(with_a_third(service({acmes, banks, term("64500:13", "10.33.0.0/16")}))), "");
+  EXPECT_EQ(call("POST", "/v1/tenants/acme/rename", {{"to", "zenith"}}).status, 200);
+}
+
+TEST_F(StoredService, KeepsAnOverlapButGainsNone) {
+  const Json overlap = term("64500:12", "10.11.5.0/24");
+  store(service({acmes, banks, overlap}));
+  EXPECT_EQ(refusal_of(service({acmes, banks, overlap, term("64500:11", "10.12.0.0/16")})), "");
+  EXPECT_THAT(refusal_of(service({acmes, banks, overlap, term("64500:12", "10.11.6.0/24")})),
+              HasSubstr(kRefusal));
+  EXPECT_THAT(refusal_of(service({acmes, banks, overlap, term("64500:11", "10.0.0.0/8")})),
+              HasSubstr(kRefusal));
+}
+
 TEST_F(SharedService, GoesOnTakingAPartnerThatIsRenamed) {
   ASSERT_EQ(apply({open_to_all(Json::array({of_tenant("acme", "10.11.0.0/16")}))}).status, 200);
   ASSERT_EQ(call("POST", "/v1/tenants/acme/rename", {{"to", "zenith"}}).status, 200);

@@ -123,7 +123,10 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   const bool is_newer = std::ranges::count(shape_.newer_format, machine.name()) != 0;
   hello.set_oldest_format(raw(is_newer ? after(kFormats.newest) : kFormats.oldest));
   hello.set_newest_format(raw(is_newer ? after(kFormats.newest) : kFormats.newest));
-  if (stage.of_0_2_1.contains(machine.name())) hello.set_newest_format(raw(kTenantFormat));
+  if (stage.of_0_2_1.contains(machine.name())) {
+    hello.set_newest_format(raw(kTenantFormat));
+    hello.set_build("0.2.0+af2ea8cd");
+  }
   std::vector<Endpoint> endpoints;
   for (const Peer& peer : peers_) endpoints.push_back({peer.address, sim::kFabricPort});
   return std::make_unique<ScriptedNode>(std::move(hello), endpoints, machine, stage);

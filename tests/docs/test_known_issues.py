@@ -7,13 +7,14 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
+BUGS = [file for file in ROOT.glob("journal/bugs/*.md") if file.name != "README.md"]
 MARK = re.compile(r'(?:KnownBug bug\(|known_bug\(|xfail\([^()]*reason=|shows\()\s*"([A-Z]\w+)"')
 
 
 def entries(state):
     """The ids of each bug in that state, by the name of its file."""
     found = {file.name: re.search(rf"^Bug ([\w, ]+)\. {state}\.", file.read_text(), re.M)
-             for file in ROOT.glob("journal/bug-*.md")}
+             for file in BUGS}
     return {name: set(match[1].split(", ")) for name, match in found.items() if match}
 
 
@@ -27,7 +28,7 @@ def index(*arguments):
 
 
 def index_one_entry(root, name, text):
-    for folder in ("journal", "docs"):
+    for folder in ("journal", "journal/bugs", "docs"):
         (root / folder).mkdir(exist_ok=True)
     (root / "README.md").write_text("# Perch\n")
     (root / "journal" / name).write_text(text)
@@ -40,25 +41,25 @@ def test_the_generated_pages_are_current():
 
 
 def test_a_bug_is_a_known_issue_until_it_is_fixed(tmp_path):
-    entry = "# It hangs\n\nBug X1. Open. Effect: drain.\n\n**Until it is fixed.** See\n[this](../docs/cli.md).\n"
+    entry = "# It hangs\n\nBug X1. Open. Effect: drain.\n\n**Until it is fixed.** See\n[this](../../docs/cli.md).\n"
     page = tmp_path / "docs/known-issues.md"
-    index_one_entry(tmp_path, "bug-hangs.md", entry)
-    assert "/bug-hangs.md).**\n  See [this](cli.md).\n" in page.read_text()
-    readme, name = tmp_path / "README.md", "bug-hangs.md"
+    index_one_entry(tmp_path, "bugs/hangs.md", entry)
+    assert "/bugs/hangs.md).**\n  See [this](cli.md).\n" in page.read_text()
+    readme, name = tmp_path / "README.md", "bugs/hangs.md"
     assert readme.read_text().startswith("# Perch\n\n## Known issues\n")
     assert readme.read_text().endswith(f"\n- [It hangs](journal/{name}).\n")
 
-    (tmp_path / "journal" / "bug-hangs.md").write_text(entry.replace("Open", "Fixed"))
+    (tmp_path / "journal" / "bugs/hangs.md").write_text(entry.replace("Open", "Fixed"))
     assert "out of date" in index("--root", tmp_path, "--check").stderr
     index("--root", tmp_path)
     assert "It hangs" not in page.read_text() + readme.read_text()
-    assert "| X1 | [It hangs](bug-hangs.md) | fixed |" in (tmp_path / "journal/README.md").read_text()
+    assert "| X1 | [It hangs](hangs.md) | fixed |" in (tmp_path / "journal/bugs/README.md").read_text()
 
 
 @pytest.mark.parametrize("name, text, lacking", [
     ("choice.md", "# A choice\n\nTopic: gardening. We chose.\n", "Topic: ownership|"),
-    ("bug-hangs.md", "# It hangs\n\nBug X1. Fixed.\n", "Effect: isolation|"),
-    ("bug-hangs.md", "# It hangs\n\nBug X1. Open. Effect: drain.\n", "Until it is fixed"),
+    ("bugs/hangs.md", "# It hangs\n\nBug X1. Fixed.\n", "Effect: isolation|"),
+    ("bugs/hangs.md", "# It hangs\n\nBug X1. Open. Effect: drain.\n", "Until it is fixed"),
 ])
 def test_an_incomplete_entry_is_refused_by_name(tmp_path, name, text, lacking):
     result = index_one_entry(tmp_path, name, text)
@@ -77,8 +78,8 @@ def test_only_open_bugs_and_limits_excuse_a_test():
 def test_the_guarantees_state_each_limit_and_name_its_test():
     limits = (ROOT / "docs/guarantees.md").read_text().split("\n## Limits\n")[1].split("\n## ")[0]
     rows = re.findall(r"^\|.*\.(?:cc|py)` \|$", limits, re.M)
-    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", "".join(rows))) == set(entries("Limit"))
+    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", "".join(rows))) == set(entries("Limit"))
 
 
 def test_each_entry_says_who_found_its_bug():
-    assert [file.name for file in ROOT.glob("journal/bug-*.md") if "**Found by**" not in file.read_text()] == []
+    assert [file.name for file in BUGS if "**Found by**" not in file.read_text()] == []

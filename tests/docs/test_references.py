@@ -62,7 +62,7 @@ def test_files_that_are_named_exist():
 
 def test_qualified_names_are_in_the_code():
     """The journal is left out, as it tells of code that has gone."""
-    names = [(page.name, text) for page in PAGES if page.parent.name != "journal" for text in quoted(page)
+    names = [(page.name, text) for page in PAGES if ROOT / "journal" not in page.parents for text in quoted(page)
              if re.fullmatch(r"[A-Za-z]\w+(::[A-Za-z]\w+)+", text)]
     assert not [f"{page}: {name}" for page, name in names
                 if not any(words >= set(name.split("::")) for words in words_of_each_source())]

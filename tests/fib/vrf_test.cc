@@ -125,6 +125,24 @@ TEST_F(Tables, KeepWhatAnOverlayHasNotSetUntilTheSweep) {
   EXPECT_EQ(fate("20.0.0.0") + ", " + fate("20.0.0.129") + ", " + fate("10.2.0.1"), "punt, vni 10, punt");
 }
 
+TEST_F(Tables, AreFreedOnlyInSpareTimeWhileThereIsRoom) {
+  ASSERT_TRUE(vrf->apply(now, sparse_routes(0, 3000)));
+  const size_t used = fib.used_bytes();
+  vrf->clear();
+  for (int round = 0; round < 100; ++round) ASSERT_FALSE(fib.poll(/*has_time_to_spare=*/false));
+  EXPECT_GE(fib.used_bytes(), used);
+  settle();
+  EXPECT_LT(fib.used_bytes(), used / 2);
+}
+
+TEST_F(Tables, AreFreedEvenByABusyGateOnceTheirRoomIsNeeded) {
+  for (uint32_t first = 0; fib.used_bytes() < fib.capacity_bytes() / 5 * 2; first += 100)
+    ASSERT_TRUE(vrf->apply(now, sparse_routes(first, 100)));
+  vrf->clear();
+  while (fib.poll(/*has_time_to_spare=*/false)) continue;
+  EXPECT_LE(fib.used_bytes(), fib.capacity_bytes() / 3);
+}
+
 class TablesWithAnOverflow : public Tables {
  protected:
   TablesWithAnOverflow() : Tables(3) {}

@@ -18,6 +18,7 @@ from world import REAL_ROOT, eventually
 ASN = 64500
 CORE_VNI = 100
 REFLECTOR = "100.64.0.1"
+EVERYWHERE = ["0.0.0.0/0"]
 TARGET = "64500:1"
 
 
@@ -113,7 +114,8 @@ class Backbone:
 
     def apply(self):
         core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR], **self.core_config}
+                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR], "remote_subnets": EVERYWHERE,
+                **self.core_config}
         site = {"name": "interop", "asn": ASN, "core": core, "reflectors": [REFLECTOR], "hold_s": self.hold_s}
         self.site.apply({"site": site | self.site_config, "customers": [sharing_targets(customer.config) for customer in self.customers]})
 

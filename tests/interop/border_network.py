@@ -82,7 +82,8 @@ class Network(Backbone):
 
     def document(self, name):
         core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR]} | self.core_config
+                "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR],
+                "remote_subnets": ["0.0.0.0/0"]} | self.core_config
         return {"site": {"name": name, "number": list(POOLS).index(name) + 1, "asn": ASN, "core": core,
                          "borders": self.borders[name]} | self.site_config,
                 "customers": [trusting_all(each.config) for each in self.customers if each.home == name]}

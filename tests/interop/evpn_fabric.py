@@ -122,7 +122,7 @@ class Fabric:
 
     def apply(self):
         core = {"vni": CORE_VNI, "switches": [self.leaf.address], "subnet": "100.64.0.0/16",
-                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR]}
+                "sandbox_addresses": "100.64.128.0/17", "gateways": [REFLECTOR], "remote_subnets": ["0.0.0.0/0"]}
         self.site.apply({"site": {"name": "interop", "asn": ASN, "core": core, "evpn": self.evpn} | self.site_config,
                          "customers": [sharing_targets(each) for each in self.customers.values()]})
 

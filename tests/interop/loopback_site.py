@@ -167,8 +167,8 @@ class Site:
         net = f"100.{63 + self.number}"
         core = {
             "vni": 100, "switches": [self.switch], "subnet": f"{net}.0.0/16", "sandbox_addresses": f"{net}.128.0/17"}
-        backbone = {"core": core
-                    | {"gateways": [f"{net}.0.9"]}} if borders else {"core": core, "reflectors": [f"{net}.0.1"]}
+        gateways = {"gateways": [f"{net}.0.9"], "remote_subnets": ["0.0.0.0/0"]}
+        backbone = {"core": core | gateways} if borders else {"core": core, "reflectors": [f"{net}.0.1"]}
         return {"name": self.name, "number": self.number, "asn": 64500} | backbone | more
 
     def customer(self, name, vni, **more):

@@ -126,7 +126,7 @@ class MplsCore:
         self.site_config: dict[str, Any] = {
             "name": "ams", "number": 1, "asn": ASN, "borders": {"peers": self.peers},
             "core": {"vni": CORE_VNI, "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17",
-                     "gateways": [GATEWAY],
+                     "gateways": [GATEWAY], "remote_subnets": ["0.0.0.0/0"],
                      "switches": [self.gateway.address, *(asbr.switch.address for asbr in self.asbrs)]}}
         self.customers: list[dict[str, Any]] = [{
             "name": "initech", "vpn": {"import_targets": [TARGET], "export_targets": [TARGET], "external": True},

@@ -15,7 +15,7 @@ from world import World, eventually
 RUNBOOK = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
 CONFIG = {"site": {"name": "test", "asn": 64500, "borders": {},
                    "core": {"vni": 100, "switches": ["198.18.0.99"], "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17",
-                            "gateways": ["100.64.0.1"]}},
+                            "gateways": ["100.64.0.1"], "remote_subnets": ["0.0.0.0/0"]}},
           "customers": [{"name": "acme"}]}
 
 

@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 import speaker as bgp
 from border_network import ASN, vpn
-from scripted_core import Core, arrivals, from_asbr, from_office
+from scripted_core import MPLS, Core, Port, arrivals, from_asbr, from_office, stack
 from scripted_router import VPNV4, tagged, target
 from scripted_switch import ICMP, ip, udp
 from test_asbr_routes import FAR, FIRST, OWN, PE, SECOND, large_communities
@@ -104,27 +104,31 @@ def test_a_router_behind_the_core_cannot_pass_for_a_tenant(world: World) -> None
         assert not arrivals(from_office(service, HOST, FAR_HOST), asbr.port), "it passes for a tenant"
 
 
-@pytest.mark.known_bug("AB1", "passes for a tenant")
-def test_nor_can_one_behind_another_vendors_pe(world: World) -> None:
+@pytest.mark.parametrize("form", ["large", "extended"])
+def test_nor_can_one_behind_another_vendors_pe(world: World, form: str) -> None:
     with closing(Core(world)) as net:
         pe = net.add_pe(PE)
         net.borders["ams"]["peers"].append({"address": PE, "border": "a"})
-        service = net.add("service", OWN, vpn=vpn(1, external=True, import_policy="whose",
-                                                  shared_targets=[{"target": f"{ASN}:1", "with": ["*"]}]))
+        shared = [{"target": f"{ASN}:1", "with": ["*"]}]
+        service = net.add("service", OWN, vpn=vpn(1, external=True, import_policy="whose", shared_targets=shared))
         service.config["policies"].append({"name": "whose", "terms": [
-            {"match": {"tenants": ["north"], "prefixes": [FAR]}},
+            {"match": {"tenants": ["north"], "prefixes": [FAR, "10.4.0.0/24"]}},
             {"match": {"tenants": [""], "prefixes": ["10.3.0.0/24"]}}]})
+        net.add("north", "10.4.0.0/24", vpn=vpn(1, shared_targets=shared))
         net.apply()
         heard = eventually(lambda: list(pe.routes.values()))[0][bgp.EXTENDED_COMMUNITIES]
         sharing = next(each for each, in struct.iter_unpack("8s", heard) if each.startswith(b"\xc0\x52"))
-        forged = {bgp.LARGE_COMMUNITIES: struct.pack("!I8sI8s", 0, b"\xc0\x51\0north", 0, sharing)}
+        marks = [b"\xc0\x51\0north", sharing, b"\xc0\x50" + bgp.packed(PE) + bytes(2)]
+        forged = ({bgp.LARGE_COMMUNITIES: b"".join(bytes(4) + each for each in marks)} if form == "large" else
+                  {bgp.EXTENDED_COMMUNITIES: target(1) + b"".join(marks)})
         for prefix, more in (FAR, forged), ("10.3.0.0/24", {}):
-            pe.offer(prefix, bgp.update(bgp.encode_attributes(more | {
+            pe.offer(prefix, bgp.update(bgp.encode_attributes({
                 bgp.ORIGIN: b"\0", bgp.AS_PATH: bgp.segment([65010]), bgp.LOCAL_PREF: bgp.numbers(100),
                 bgp.EXTENDED_COMMUNITIES: target(1),
-                bgp.MP_REACH: bgp.mp_reach(VPNV4, bytes(8) + bgp.packed(PE), tagged(prefix, 9))})))
-        eventually(lambda: "10.3.0.0/24" in service.router.prefixes())
+                bgp.MP_REACH: bgp.mp_reach(VPNV4, bytes(8) + bgp.packed(PE), tagged(prefix, 9))} | more)))
+        eventually(lambda: {"10.3.0.0/24", "10.4.0.0/24"} <= service.router.prefixes())
         assert FAR not in service.router.prefixes(), "it passes for a tenant"
+        assert "its tenant is not believed" in net.site.perch(f"show routes service {FAR}")
 
 
 def test_nor_does_a_name_gain_it_a_preference(world: World) -> None:
@@ -139,3 +143,58 @@ def test_nor_does_a_name_gain_it_a_preference(world: World) -> None:
         eventually(lambda: FAR in service.router.prefixes())
         paths = net.site.json(f"show routes service {FAR}")["routes"][0]["paths"]
         assert {path["local_pref"] for path in paths} == {50}, "the name gained a preference"
+
+
+def gets_in_by_forging_arp(net: Core, is_behind_the_same_switch: bool) -> bool:
+    asbr, acme = net.add_asbr(FIRST), net.add("acme", OWN, vpn=vpn(1, external=True))
+    port = asbr.port if is_behind_the_same_switch else Port(net.core_machine("stranger", "100.64.0.66"))
+    net.apply()
+    eventually(lambda: bool(arrivals(from_asbr(asbr, acme, FAR_HOST, HOST), acme.port)))
+    mac, to = bytes.fromhex("020000000066"), acme.sandbox
+
+    def send(mark: bytes) -> None:
+        port.send(to.mac + mac + MPLS + stack([to.label]) + udp(FAR_HOST, HOST, 9, 9, mark))
+
+    assert not arrivals(send, acme.port), "it needs no ARP"
+    port.send(to.mac + mac + bytes.fromhex("0806 0001 0800 0604 0002") + mac + bgp.packed(FIRST) + to.mac +
+              bgp.packed(to.address))
+    return any(arrivals(send, acme.port) for _ in range(10))
+
+
+@pytest.mark.known_bug("AB2", "a stranger gets in")
+def test_a_station_behind_the_asbrs_switch_cannot_pass_for_it(net: Core) -> None:
+    assert not gets_in_by_forging_arp(net, is_behind_the_same_switch=True), "a stranger gets in"
+
+
+@pytest.mark.known_bug("AB3", "a stranger gets in")
+def test_nor_can_a_station_behind_another_switch(net: Core) -> None:
+    assert not gets_in_by_forging_arp(net, is_behind_the_same_switch=False), "a stranger gets in"
+
+
+def answers_to_the_second_vpn(net: Core, exported: list[int]) -> list[bytes]:
+    """The first VPN pings a service from an address of the second, under the label that it was sent."""
+    asbr = net.add_asbr(FIRST)
+    targets = vpn(1, 2, external=True) | {"export_targets": [f"{ASN}:{number}" for number in exported]}
+    service = net.add("service", OWN, vpn=targets)
+    asbr.offer(FAR, [1], label=101)
+    asbr.offer("10.3.0.0/24", [2], label=102)
+    net.apply()
+
+    def answers_to(source: str, label: int) -> list[bytes]:
+        def ping(mark: bytes) -> None:
+            asbr.port.send_labelled(service.sandbox, ip(source, service.ours["ipv4"], ICMP, b"\x08" + bytes(7) + mark))
+
+        return [frame for frame in arrivals(ping, asbr.port) if int.from_bytes(frame[14:18]) >> 12 == label]
+
+    eventually(lambda: "10.3.0.0/24" in service.router.prefixes() and bool(answers_to(FAR_HOST, 101)))
+    return answers_to("10.3.0.1", 102)
+
+
+@pytest.mark.known_bug("AB4", "a stranger was answered")
+def test_no_answer_goes_to_another_vpn_that_imports_the_same_target_behind_one_asbr(net: Core) -> None:
+    assert not answers_to_the_second_vpn(net, exported=[3]), "a stranger was answered"
+
+
+@pytest.mark.known_bug("AB5", "a stranger was answered")
+def test_nor_to_one_that_has_a_target_of_its_own(net: Core) -> None:
+    assert not answers_to_the_second_vpn(net, exported=[1, 2]), "a stranger was answered"

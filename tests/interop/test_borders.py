@@ -231,7 +231,8 @@ class JoinedSites(TwoSites):
         addresses = {"ams": ["100.64.0.11", "100.64.0.12"], "fra": ["100.64.0.21", "100.64.0.22"]}
         for number, (name, other) in enumerate([("ams", "fra"), ("fra", "ams")], 1):
             core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR]}
+                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR],
+                    "remote_subnets": ["0.0.0.0/0"]} | self.core_config
             peers = [{"address": address, "role": "site", "border": border, "md5_password": "s3cret", "bfd": BFD}
                      for border, address in zip("ab", addresses[other])]
             self.sites[name].apply({

@@ -52,7 +52,7 @@ def test_a_policy_tells_static_routes_and_preferences_apart_and_changes_those(ne
     link = acme.add_router(65001, [Route(A), Route(B)], import_policy="in")
     net.start()
     net.expect(lambda: {prefix: net.reflector.route(prefix).local_pref for prefix in net.reflector.prefixes()} == {
-        STATIC: 100, A: 135, B: 0})
+        STATIC: 100, A: 135, B: 1})
     assert net.reflector.route(STATIC).med == 7
     net.expect(lambda: link.router.route(STATIC).communities == {"64500:7", "64500:7:7"})
     acme.config["static_routes"][0]["communities"] = ["64500:8"]

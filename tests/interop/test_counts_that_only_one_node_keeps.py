@@ -47,7 +47,6 @@ def test_a_deleted_customer_is_scraped_through_a_patch(billed):
     assert 'customer="acme"' in scrape(site), "it is scraped no more"
 
 
-@pytest.mark.known_bug("GK4", "started from zero")
 def test_counters_go_on_when_gate_and_leader_crash_just_after_the_standby_was_cut_off(world, billed):
     site = billed.site
     with billed.stream():

@@ -19,6 +19,7 @@ def test_the_bank_gets_its_head_offices_route(world, rd):
         branch = net.add("branch", tenant="bank", vpn=vpn(1, external=True))
         florist = net.add("florist", vpn=vpn(2))
         florist.config["identity"]["rd"] = rd
+        net.site_config["own_rds"] = ["64500:*"]
         net.apply()
         net.start_bird(PE)
         florist.announce(SERVERS)

@@ -7,7 +7,8 @@ from perch_site import Site
 
 
 def site_with(password):
-    return {"site": SITE | {"reflectors": [], "core": SITE["core"] | {"gateways": ["100.64.0.1"]},
+    core = SITE["core"] | {"gateways": ["100.64.0.1"], "remote_subnets": ["10.255.0.0/24"]}
+    return {"site": SITE | {"reflectors": [], "core": core,
                             "borders": {"peers": [{"address": "10.255.0.1", "md5_password": password}]}}}
 
 

@@ -12,7 +12,7 @@ from world import REAL_ROOT, eventually
 pytestmark = [pytest.mark.long, pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 
-def play(world, priority, match="u32 0 0", stays=False):
+def play(world, priority, match="u32 0 0", stays=False, pings=False):
     with closing(BehindBorders(world, io_apart=True)) as network:
         site, acme = network.site, network.add_customer("acme")
         west, east = Host(network, acme, 1), Host(network, acme, 2)
@@ -26,6 +26,8 @@ def play(world, priority, match="u32 0 0", stays=False):
         site.perch(f"move acme --to {node}")
         eventually(lambda: west.reaches(east.address["ipv4"]))
         time.sleep(15)  # a new gate may look at every frame for 13 s
+        if pings:
+            west.run(f"ping -n -q -c 20 -i 0.2 {east.address['ipv4']}")
 
         machine.run("nft -f -", stdin="""table ip seen { chain up { type filter hook input priority 0
             udp dport 4789 ip length 1078 counter; }; }""")
@@ -52,6 +54,10 @@ def test_a_filter_that_takes_only_one_switchs_packets(world):
 
 def test_a_filter_that_takes_only_one_vni(world):
     play(world, priority=1, match="u32 {vni:#x} 0xffffff00 at 32")
+
+
+def test_a_filter_that_takes_some_flows_of_a_circuit_but_not_its_bgp_or_arp(world):
+    play(world, priority=1, match="u16 0x0800 0xffff at 48 match u8 1 0xff at 59", pings=True)  # ICMP inside
 
 
 def test_an_earlier_filter_that_takes_no_vxlan_keeps_its_place(world):

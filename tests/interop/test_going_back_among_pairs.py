@@ -31,7 +31,6 @@ def offer_table(link: Any, routes: int, hops: int) -> None:
                      link.theirs) for n in range(routes)))
 
 
-@pytest.mark.known_bug("TP2", "live routes were withdrawn")
 @pytest.mark.parametrize("pairs_in_backup", [1, 2], ids=["older_than_the_pair", "control"])
 def test_a_recovery_that_takes_a_move_back_withdraws_no_route(net: Pairs, pairs_in_backup: int) -> None:
     net.set_pairs(pairs_in_backup)

@@ -56,8 +56,7 @@ def resets_after_a_member_dies(world, bfd_ms, members, both_ways):
         return peer["resets"]
 
 
-@pytest.mark.parametrize("bfd_ms, members", [
-    (1000, 8), (None, 16), pytest.param(300, 16, marks=pytest.mark.known_bug("LK1b", "resets_after_a_member_dies"))])
+@pytest.mark.parametrize("bfd_ms, members", [(1000, 8), (None, 16), (300, 16)])
 def test_a_member_that_is_dead_both_ways_resets_no_session(world, bfd_ms, members):
     assert resets_after_a_member_dies(world, bfd_ms, members, both_ways=True) == 0
 

@@ -16,6 +16,8 @@ def test_a_tenant_that_is_not_among_the_partners_gets_no_route(world, partners):
         bank, _ = net.add("ams", "bank", HEAD)
         florist, shop = net.add("fra", "florist")
         share(bank, *(f"partner-{number}" for number in range(partners)))
+        bank["policies"].append({"name": "anybody", "terms": [{"match": {"tenants": ["*"]}}]})
+        bank["vpn"]["import_policy"] = "anybody"
         share(florist, "bank")
         net.start(wait=False)
         eventually(lambda: bool(shop.prefixes() or net.refusals("fra")))

@@ -19,6 +19,7 @@ def test_a_strangers_route_from_another_pe_hides_none(world, rd):
     with closing(Backbone(world, Bird, reflector=Gobgp, hold_s=30)) as net:
         head = net.add_customer("head")
         head.config["identity"]["rd"] = "64500:7"
+        net.site_config["own_rds"] = ["64500:*"]
         head.add_router(65001, [Route(SERVERS)])
         branch = net.add_customer("branch").add_router(65002).router
         pe = Vpn(net).pe

@@ -22,6 +22,7 @@ def test_the_bank_gets_its_head_offices_route(world, rd):
         net.add("shop", tenant="florist", vpn=vpn(2))  # so the florist's route comes to ams
         florist = net.add("florist", SERVERS, site="fra", tenant="florist", vpn=vpn(2))
         florist.config["identity"]["rd"] = rd
+        net.site_config["own_rds"] = ["64500:*"]
         net.apply()
         net.start_bird(PE)
         net.wait_until_healthy()

@@ -198,7 +198,8 @@ class JoinedPairs(TwoSites):
         addresses = {"ams": [f"100.64.0.{host}" for host in range(11, 15)], "fra": ["100.64.0.21", "100.64.0.22"]}
         for number, (name, other) in enumerate([("ams", "fra"), ("fra", "ams")], 1):
             core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR]}
+                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR],
+                    "remote_subnets": ["0.0.0.0/0"]} | self.core_config
             peers = [{"address": address, "role": "site", "border": "ab"[index % 2]}
                      for index, address in enumerate(addresses[other])]
             borders = {"pairs": len(addresses[name]) // 2, "addresses": addresses[name], "peers": peers}

@@ -37,7 +37,6 @@ def planned_mb_as_the_table_comes(world):
         return planned
 
 
-@pytest.mark.known_bug("SM2", "half_way")
 def test_the_room_for_the_rest_is_kept(world):
     before, half_way, after = planned_mb_as_the_table_comes(world)
     assert half_way >= 0.9 * min(before, after)

@@ -28,6 +28,7 @@ def carries(backbone, prefix, address):
     near, far = add_site(backbone, "near", prefix), add_site(backbone, "far")
     sandbox = backbone.customers[0]
     sandbox.config["identity"].update(rd="64500:77", label=1048575)
+    backbone.site_config["own_rds"] = ["64500:*"]
     backbone.customers[1].config["advertise_connected"] = True
     near.router.run(f"ip address add {address} dev lo")
     backbone.start()

@@ -25,6 +25,7 @@ def prefixes_at_the_branch(world, through_borders):
         head = net.add("head", SERVERS, site="fra", tenant="bank", vpn=vpn(1))
         branch = net.add("branch", site="fra", tenant="bank", vpn=vpn(1))
         florist.config["identity"]["rd"] = head.config["identity"]["rd"] = "64500:7"
+        net.site_config["own_rds"] = ["64500:*"]
         for name, site in net.sites.items():
             document = net.document(name)
             if not through_borders:

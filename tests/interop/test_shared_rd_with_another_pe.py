@@ -20,6 +20,7 @@ def prefixes_at_the_branch(world, florists_rd):
         branch = net.add("branch", tenant="bank", vpn=vpn(1, external=True))
         florist = net.add("florist", vpn=vpn(2))
         florist.config["identity"]["rd"] = florists_rd
+        net.site_config["own_rds"] = ["64500:*"]
         net.apply()
         net.start_bird(PE)
         net.add_pe(PE, dial=REFLECTOR).offer(SERVERS, vpn_update([SERVERS], 7, [1], PE))
@@ -47,6 +48,7 @@ def test_a_spoke_does_not_hide_its_hubs_better_route_from_the_other_spokes(world
         targets = {"import_targets": ["64500:1"], "export_targets": ["64500:2"], "external": True}
         first, second = (net.add(name, tenant="bank", vpn=targets) for name in ("first", "second"))
         first.config["identity"]["rd"] = "64500:7"
+        net.site_config["own_rds"] = ["64500:*"]
         net.add_pe(PE).offer(SERVERS, vpn_update([SERVERS], 7, [1], PE, preference=200))
         net.apply()
         eventually(lambda: second.router.prefixes() == {SERVERS})

@@ -26,6 +26,7 @@ def test_a_host_loads_from_the_second_cache_or_goes_on_loading(world, second):
         if second == "dead":
             caches[1].process.kill()
         stop(site, "host-0")
+        world.run("rm /run/host-0/rpki")  # or it would start with the data that it has kept
         site.start("host-0")
         time.sleep(35)
         if second == "dead":

@@ -41,6 +41,7 @@ def test_a_forged_route_is_filtered_or_the_status_says_why_not(world, is_slow):
             caches[0].process.kill()
         for host in site.names("host"):
             stop(site, host)
+            world.run(f"rm /run/{host}/rpki")  # or it would start with the data that it has kept
             site.start(host)
             net.wait_until_healthy()
         time.sleep(33)

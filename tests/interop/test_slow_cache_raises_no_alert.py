@@ -27,6 +27,7 @@ def test_the_metric_agrees_with_the_status(world, first):
         else:
             cache.process.kill()
         stop(site, "host-0")
+        world.run("rm /run/host-0/rpki")  # or it would start with the data that it has kept
         site.start("host-0")
         time.sleep(70)
         assert "no_rpki_data" in [each["kind"] for each in net.problems() if "host-0" in each["nodes"]]

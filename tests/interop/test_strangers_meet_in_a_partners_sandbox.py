@@ -31,6 +31,7 @@ def answers_from_the_bank(world, services_prefix):
                  for tenant, prefix in (("bank", "10.101.0.0/16"), ("florist", "10.102.0.0/16"))]
         service["policies"].append({"name": "partners", "terms": terms})
         service["vpn"]["import_policy"] = "partners"
+        net.core_config["other_sandboxes"] = ["100.64.128.0/17"]
         share(bank, "service")
         share(florist, "service")
         for router, address in ((server, SERVER), (office, BANK), (shop, FLORIST)):

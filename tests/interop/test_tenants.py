@@ -36,9 +36,10 @@ class TwoSites(Backbone):
     def apply(self):
         for number, (name, site) in enumerate(self.sites.items(), 1):
             core = {"vni": CORE_VNI, "switches": self.core_switches, "subnet": "100.64.0.0/16",
-                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR]}
+                    "sandbox_addresses": f"{POOLS[name]}/18", "gateways": [REFLECTOR],
+                    "remote_subnets": ["0.0.0.0/0"]} | self.core_config
             site.apply({"site": {"name": name, "number": number, "asn": ASN, "core": core, "reflectors": [REFLECTOR],
-                                 "hold_s": self.hold_s},
+                                 "hold_s": self.hold_s} | self.site_config,
                         "customers": [each.config for each in self.customers if self.site_of[each.name] == name]})
 
     def configure_reflector(self):
@@ -77,6 +78,7 @@ def test_strangers_with_one_target_exchange_no_route_until_they_name_each_other(
         share(shop_config, "ba*")
         shop_config["policies"].append({"name": "banks", "terms": [{"match": {"tenants": ["bank"]}}]})
         shop_config["vpn"]["import_policy"] = "banks"
+        net.core_config["other_sandboxes"] = [f"{pool}/18" for pool in POOLS.values()]
         net.apply()
         net.move_all()
         net.expect_prefixes(shop, BRANCH)
@@ -126,6 +128,7 @@ def test_a_strangers_route_with_the_same_rd_hides_none(world, reflector, target,
         share(head_config, "bank-branch")
         share(branch_config, "bank")
         shop_config["identity"]["rd"] = head_config["identity"]["rd"] = rd
+        net.site_config["own_rds"] = [rd]
         net.start()
         eventually(lambda: net.sites["ams"].peers("florist")[REFLECTOR]["advertised"] == 1)
         net.move_all()

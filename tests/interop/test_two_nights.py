@@ -84,7 +84,6 @@ def test_two_nights_cost_no_session_and_no_packet_and_the_reports_are_true(world
         assert round(last["worst_interruption_s"] * 1e6) >= max(pauses_us(site, "started"))
 
 
-@pytest.mark.known_bug("OW1", "worst_interruption_s")
 def test_the_moves_of_gates_count_as_interruptions(world: World) -> None:
     with closing(Backbone(world, Bird, io_nodes=3)) as backbone, closing(Machines(backbone.site)):
         site = backbone.site

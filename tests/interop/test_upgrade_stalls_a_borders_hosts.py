@@ -66,3 +66,32 @@ def test_an_upgrade_resets_nobody_in_a_site_of_2500_customers(tmp_path, is_upgra
     report = lab_run.play(tmp_path, FULL_SITE.replace("borders", backbone), first)
     assert report["moves"] > 0
     assert (report["session_resets"], report["packets_lost"], report["moves_failed"]) == (0, 0, 0)
+
+
+FULL_TABLES = """
+name: full-tables-upgraded
+seed: 4
+fleet: {controllers: 1, io_nodes: 2, hosts: 4, backbone: borders}
+customers:
+  - {group: full, count: 6, routes: 900000, sessions: 3, from_backbone: 0.9}
+  - {group: branch, count: 100, routes: 50, sessions: 3}
+load: {pps: 2000, churn_per_s: 5000}
+lab: {probe_ms: 200}
+steps:
+  - {at_s: 2, drain: [host-0]}
+  - {at_s: 25, kill: [host-0], for_s: 1}
+  - {at_s: 28, undrain: [host-0]}
+  - {at_s: 29, drain: [host-1]}
+run_s: 60
+"""
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("is_upgrade", [
+    pytest.param(True, id="upgrade", marks=pytest.mark.known_bug("NT1", "routes were late")),
+    pytest.param(False, id="control_with_one_build"),
+])
+def test_borders_with_full_tables_go_on_routing_through_an_upgrade(tmp_path, is_upgrade):
+    report = lab_run.play(tmp_path, FULL_TABLES, f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else None)
+    assert report["route_delay_max_ms"] < 9000, "routes were late by more than a hold time"
+    assert report["violations"] == []

@@ -126,7 +126,6 @@ class CounterCopies : public testing::Test {
   uint64_t bytes_at_successor(std::optional<proto::Counts> last_read = std::nullopt) {
     counters.configure(with_circuits({20, 10}), 0);
     standby.follow_gate(now, Epoch{4}, false, 4);
-    proto::EarlierCounts order;
     order.set_before_term(4);
     order.set_are_others_lost(true);
     if (last_read) order.set_last_read(last_read->SerializeAsString());
@@ -146,6 +145,7 @@ class CounterCopies : public testing::Test {
   uint32_t round = 0;
   CircuitCounters counters;
   CounterTransfer standby{counters};
+  proto::EarlierCounts order;
 };
 
 TEST_F(CounterCopies, AreGoneOnFromWithNoReadingOfALeaders) { EXPECT_EQ(bytes_at_successor(), 100U); }
@@ -177,6 +177,28 @@ TEST_F(CounterCopies, AreNotGoneOnFromOnceTheGateMayHaveShownMore) {
   while (!sender.may_show(now, round, true)) now += 1ms;
   EXPECT_FALSE(sender.may_show(now, round, /*is_owner_heard=*/false));
   EXPECT_EQ(bytes_at_successor(), 0U) << "from 150 to 100 would be billed again";
+}
+
+TEST_F(CounterCopies, AreGoneOnFromAtAnyAgeIfTheLeaderHasStoredNoReading) {
+  now += 1h;
+  order.set_unkept("");
+  order.set_unkept_from_term(2);
+  EXPECT_EQ(bytes_at_successor(), 100U);
+}
+
+TEST_F(CounterCopies, YieldToAStoredReading) {
+  now += 1h;
+  gate.counters.count_received(2, 50);
+  order.set_unkept(gate.transfer.counts().SerializeAsString());
+  order.set_unkept_from_term(2);
+  EXPECT_EQ(bytes_at_successor(), 150U);
+}
+
+TEST_F(CounterCopies, AreNotGoneOnFromIfAStoredReadingOfTheirTermMayBeLost) {
+  now += 1h;
+  order.set_unkept("");
+  order.set_unkept_from_term(6);
+  EXPECT_EQ(bytes_at_successor(), 0U);
 }
 
 TEST_F(CounterCopies, OfManyCircuitsGoInPartsAndLeaveOutWhatIsUnchanged) {

@@ -118,6 +118,18 @@ TEST_F(NewCircuitAtTheGate, IsDarkUntilTheTableIsThroughAllThatWasTakenAwayBefor
       << "it never saw those configs";
 }
 
+TEST_F(ChangeInARecovery, ThatUnlistsSandboxesTakesTheVpnsRoutesIfAPolicyHeedsTenants) {
+  customer.policies = {{"whose", {{.match = {.tenants = {"florist"}}}}}};
+  customer.vpn.import_policy = "whose";
+  config.site.core.other_sandboxes = {prefix("100.65.128.0/17")};
+  sources = {};
+  sources.configure(config);
+  config.site.core.other_sandboxes.push_back(prefix("100.66.128.0/17"));
+  EXPECT_EQ(takes(), "");
+  config.site.core.other_sandboxes.clear();
+  EXPECT_EQ(takes(), "vpn");
+}
+
 TEST_F(ChangeInARecovery, ThatOnlyAddsTakesNothing) {
   customer.description = "new";
   customer.vpn.import_targets.push_back(kOtherTarget);

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "../fib/gate.h"
-#include "../node/wiretap.h"
 #include "io/datapath/dispatcher.h"
+#include "slow_socket.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
 #include "wire/pe_probe.h"
@@ -59,7 +59,7 @@ class TablePath : public testing::Test {
     return counts;
   }
 
-  node::Wiretap network;
+  SlowSocket network;
   node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
   node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
   Drops drops;
@@ -115,6 +115,43 @@ TEST_F(TablePath, TakesAnUncheckedFrameOnlyIfItIsInTransitAndOvertakesNone) {
   EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 3U);
 }
 
+// It is offered twice what it can forward.
+TEST_F(TablePath, AnOverloadedGateQueuesNothingAndDropsOnlyDataAndCountsEachOnce) {
+  constexpr uint16_t kRounds = 600;
+  constexpr uint16_t kInRound = 100;
+  fib.renew(owner, kNever);
+  std::vector<uint16_t> left;
+  for (uint16_t round = 0, number = 0; round < kRounds; ++round) {
+    for (int i = 0; i < kInRound; ++i) offer(++number);
+    steer(fib::from_west({"192.0.2.2", "192.0.2.1"}), Plane::control);
+    ASSERT_TRUE(customer.backlog.empty());
+    const std::vector<uint16_t> numbers = end_round();
+    left.insert(left.end(), numbers.begin(), numbers.end());
+    network.read(2ms, numbers.size() * 40us);
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(left));
+  EXPECT_GE(left.size(), kRounds * kInRound / 2U);
+  EXPECT_LT(network.time - *network.read_to, 250ms);
+  EXPECT_EQ(left.size() + drops.counts()[raw(Drop::overload)], size_t{kRounds} * kInRound);
+  EXPECT_EQ(counts().forwarded_packets(), left.size());
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), left.size() + kRounds);
+}
+
+// Each of its rounds is longer than the time that it gives to backlogs.
+TEST_F(TablePath, AnOverloadedGateWorksOffWhatAHoldHasLeftHoweverMuchFollows) {
+  fib.renew(owner, kNever);
+  offer(0);
+  for (uint16_t number = 0; number < 1000; ++number)
+    dispatcher.hold(network.time, customer, fib::from_west({"10.1.0.1", "10.2.0.1", number}).frame());
+  network.present_load = {.is_overloaded = true};
+  network.tick = 1ms;
+  for (int round = 0; round < 20; ++round) {
+    for (uint16_t number = 0; number < 2000; ++number) offer(number);
+    dispatcher.poll(network.time);
+  }
+  EXPECT_TRUE(customer.backlog.empty());
+}
+
 TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileTheOwnerIsInDoubt) {
   customer.is_owner_in_doubt = true;
   fib.renew(owner, network.time + 10ms);
@@ -126,6 +163,28 @@ TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileTheOwnerIsInDoubt) {
   EXPECT_FALSE(customer.vrf->allows_kernel());
   fib.renew(owner, kNever);
   EXPECT_THAT(end_round(), ElementsAre(2, 3)) << "though no further frame has come";
+}
+
+TEST_F(TablePath, ANewGateWaitsAMomentForItsTablesLastChangeSoAsNotToOvertakeTheOwner) {
+  fib.renew(owner, kNever);
+  customer.vrf->set_usable(false);
+  customer.inherited_at = network.time;
+  offer(1);
+  network.time += 5ms;
+  EXPECT_THAT(end_round(), IsEmpty());
+  customer.vrf->set_usable(true);
+  offer(2);
+  EXPECT_THAT(end_round(), ElementsAre(1, 2));
+}
+
+TEST_F(TablePath, ANewGateWaitsNoLongerForItsTableThanForAnnouncements) {
+  fib.renew(owner, kNever);
+  customer.vrf->set_usable(false);
+  customer.inherited_at = network.time;
+  offer(1);
+  network.time += Merge::kAnnouncedWithin;
+  EXPECT_THAT(end_round(), IsEmpty());
+  EXPECT_TRUE(customer.backlog.empty());
 }
 
 TEST_F(TablePath, ForwardsForACustomerOnlyWhileThatIsNotLeftToItsOwner) {

@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "../forwarding/frames.h"
-#include "../node/wiretap.h"
 #include "io/datapath/dispatcher.h"
+#include "slow_socket.h"
 
 namespace perch::io {
 namespace {
@@ -57,7 +57,7 @@ class Window : public testing::Test {
 
   const test::Sent packet =
       test::frame_of({{kCircuit, kSwitch}, mac(2), mac(1)}, test::udp({"10.0.0.1", "10.0.1.1"}));
-  node::Wiretap network;
+  SlowSocket network;
   node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
   node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
   Drops drops;
@@ -108,14 +108,14 @@ TEST_F(Window, FloodersBehindManyGatesDoNotAddUpAtOneHost) {
 TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
   Customer& heavy = add_customer(1);
   Customer& light = add_customer(1);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
   size_t heavy_frames = 0;
   for (uint64_t round = 0; round < 2000; ++round) {
-    dispatcher.poll(network.time += 1ms);
+    dispatcher.poll(network.time);
     offer(heavy, 1000);
     offer(light, 10);
-    heavy_frames += answer(heavy);
-    answer(light);
+    const size_t passed = answer(heavy);
+    heavy_frames += passed;
+    network.read(1ms, (passed + answer(light)) * 4us);
     ASSERT_LE(light.backlog.bytes(), 10 * (packet.frame().bytes.size() + 14));
   }
   EXPECT_GE(sent[light.id], 19'990u);
@@ -127,11 +127,10 @@ TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
 // It is offered twice what it passes on.
 TEST_F(Window, AShedCustomerLosesSomeOfEachMomentsFramesAndNeverAll) {
   Customer& heavy = add_customer(0);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
   for (int turn = 0; turn < 100; ++turn) {
     const uint64_t dropped_before = drops.counts()[raw(Drop::overload)];
-    for (int round = 0; round < 32; ++round, answer(heavy)) {
-      dispatcher.poll(network.time += 1ms);
+    for (int round = 0; round < 32; ++round, network.read(1ms, answer(heavy) * 2667ns)) {
+      dispatcher.poll(network.time);
       offer(heavy, 750);
     }
     ASSERT_LT(drops.counts()[raw(Drop::overload)] - dropped_before, 32 * 750u);
@@ -149,10 +148,10 @@ TEST_F(Window, AnOverloadedGateQueuesNothingWhileItKeepsUpWithItsSocket) {
 
 TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
   Customer& customer = add_customer(1);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
   size_t frames = 0;
   for (int round = 0; round < 100; ++round, frames += answer(customer)) {
-    dispatcher.poll(network.time += 1ms);
+    network.read(10us, 1ms);
+    dispatcher.poll(network.time);
     offer(customer, 100);
   }
   network.present_load = {};
@@ -163,10 +162,10 @@ TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
 TEST_F(Window, AGateWithLongRoundsLosesNothingInAsFewOfThem) {
   fabric.set_linger(8ms);
   Customer& customer = add_customer(1);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
   size_t frames = 0;
   for (int round = 0; round < 20; ++round, frames += answer(customer)) {
-    dispatcher.poll(network.time += 20ms);
+    network.read(1ms, 20ms);
+    dispatcher.poll(network.time);
     offer(customer, 1000);
   }
   network.present_load = {};
@@ -176,32 +175,63 @@ TEST_F(Window, AGateWithLongRoundsLosesNothingInAsFewOfThem) {
 
 TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
   Customer& light = add_customer(1);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
+  network.read(0ms, 90ms);
   light.steering = ownership::Steering::Kind::hold;
   for (int ms = 0; ms < 300; ++ms) {
-    dispatcher.poll(network.time += 1ms);
+    network.read(1ms, 1ms);
+    dispatcher.poll(network.time);
     offer(light, 20);
   }
   light.steering = ownership::Steering::Kind::open;
   for (int ms = 0; ms < 100; ++ms) {
-    dispatcher.poll(network.time += 1ms);
+    network.read(1ms, 1ms);
+    dispatcher.poll(network.time);
     offer(light, 20);
     answer(light);
   }
   EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
 }
 
+TEST_F(Window, NorWhileItShedsAnother) {
+  Customer& heavy = add_customer(1);
+  Customer& light = add_customer(1);
+  size_t offered = 0;
+  const auto run = [&](int rounds) {
+    const uint64_t dropped_before = drops.counts()[raw(Drop::overload)];
+    for (int round = 0; round < rounds; ++round, offered += 20) {
+      dispatcher.poll(network.time);
+      offer(heavy, 1000);
+      offer(light, 20);
+      network.read(1ms, (answer(heavy) + answer(light)) * 2us);
+    }
+    EXPECT_GT(drops.counts()[raw(Drop::overload)], dropped_before);
+    EXPECT_GT(network.time - *network.read_to, 100ms);
+  };
+  run(300);
+  light.steering = ownership::Steering::Kind::hold;
+  run(300);
+  EXPECT_GE(offered - sent[light.id], 300 * 20u);
+  light.steering = ownership::Steering::Kind::open;
+  run(100);
+  poll();
+  answer(light);
+  EXPECT_EQ(sent[light.id], offered);
+}
+
 TEST_F(Window, AnOverloadedGateDoesNotShedACustomerForWhatAStallHasLeft) {
   Customer& customer = add_customer(1);
-  network.present_load = {.is_overloaded = true, .is_behind = true};
+  network.read(1ms, 2ms);
   dispatcher.poll(network.time);
   offer(customer, 100);
   for (int stall = 0; stall < 2; ++stall) {
-    network.time += 140ms;
+    network.read(1ms, 140ms);
+    dispatcher.poll(network.time);
     offer(customer, 3000);
   }
-  EXPECT_GT(customer.backlog.bytes(), 256u << 10);
   EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
+  size_t frames = answer(customer);
+  for (int window = 0; window < 2; ++window, frames += answer(customer)) poll();
+  EXPECT_EQ(frames, 6100u);
 }
 
 // The gate is slow, so its rounds are long. It stays behind for as long as the flood lasts.
@@ -210,7 +240,6 @@ TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
   Customer& light = add_customer(1);
   const test::Sent large = test::frame_of({{kCircuit, kSwitch}, mac(2), mac(1)},
                                           test::udp({.from = "10.0.0.1", .to = "10.0.1.1", .size = 650}));
-  network.present_load = {.is_overloaded = true, .is_behind = true};
   network.tick = 20us;
   size_t offered = 0;
   for (uint64_t round = 0; round < 200; ++round) {
@@ -219,9 +248,8 @@ TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
     for (int i = 0; i < 10; ++i, ++offered)
       dispatcher.steer(network.time, light, *light.attachment.find_circuit(kCircuit), Plane::data,
                        large.frame());
-    dispatcher.poll(network.time += 25ms);
-    answer(heavy);
-    answer(light);
+    dispatcher.poll(network.time);
+    network.read(25ms, (answer(heavy) + answer(light)) * 50us);
   }
   EXPECT_EQ(sent[light.id], offered);
   EXPECT_GT(drops.counts()[raw(Drop::overload)], 0u);

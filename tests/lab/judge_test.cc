@@ -104,6 +104,34 @@ TEST_F(Verdict, OneLostReflectorExcusesTheResetOfNoOtherSession) {
   }
 }
 
+TEST_F(Verdict, AnAsbrsSecondSessionIsExcusedOnlyByAFaultOfOneOfItsEnds) {
+  const Plan behind_asbrs{*parse_scenario(R"(
+fleet: {controllers: 3, io_nodes: 3, hosts: 8, host_memory_mb: 100, backbone: asbrs}
+customers: [{group: c, count: 2}]
+load: {pps: 100}
+steps: [{at_s: 10, drain: [host-0]}])",
+                                          "test"),
+                          1};
+  history.moving.resize(4);
+  history.sightings.push_back({{0s, on(io(2), host(4), host(5))}});
+  history.sightings.push_back({{0s, on(io(2), host(6), host(7))}});
+  const auto excused_asbrs = [&](const Nodes& killed) {
+    history.faults = {{Fault::Kind::kill, {killed}, {20s, 80s}}};
+    std::vector<PeerIndex> asbrs;
+    for (const PeerIndex asbr : {0, 1}) {
+      seen.incidents = {{Incident::Kind::session_reset, 0, 21s, "", kBetweenNumbers + asbr}};
+      const Report violations = judge(behind_asbrs, evidence)["violations"];
+      if (std::ranges::none_of(violations, [](const Report& each) { return each["promise"] == "sessions"; }))
+        asbrs.push_back(asbr);
+    }
+    return asbrs;
+  };
+  EXPECT_THAT(excused_asbrs({{0, Role::reflector, 0}}), ElementsAre(0));
+  EXPECT_THAT(excused_asbrs({{0, Role::reflector, 1}}), ElementsAre(1));
+  EXPECT_THAT(excused_asbrs({host(4), host(5)}), ElementsAre(1));
+  EXPECT_THAT(excused_asbrs({host(6), host(7)}), ElementsAre(0));
+}
+
 TEST_F(Verdict, OneStoppedReflectorExcusesNoLoss) {
   history.faults.push_back({Fault::Kind::kill, {{{0, Role::reflector, 0}}}, {20s, 80s}});
   lose(21s, 10ms);

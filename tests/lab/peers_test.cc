@@ -31,6 +31,41 @@ TEST(Peers, OfferTheLoadAndTheChurnAndSeeThemArrive) {
   EXPECT_EQ(total.worst_gap, 0s);
 }
 
+// Lets the shard stand still for `time`, as when its core is taken away.
+void stall(Rig& rig, Duration time) {
+  rig.shard_turn = 1h;
+  rig.run_for(time);
+  rig.shard_turn = {};
+}
+
+TEST(Peers, MakeUpALightLoadAfterTheyStoodStill) {
+  Rig rig("[{group: a, count: 2}]", "{pps: 2000}");
+  rig.begin();
+  rig.run_for(1s);
+  stall(rig, 600ms);
+  rig.run_for(1400ms);
+  EXPECT_NEAR(expect_faultless(rig).load_offered, 6000, 10);
+}
+
+TEST(Peers, MakeUpALightLoadThatEndsWhileTheyStandStill) {
+  Rig rig("[{group: a, count: 2}]", "{pps: 2000}");
+  rig.begin();
+  rig.run_for(2400ms);
+  stall(rig, 600ms);
+  EXPECT_NEAR(expect_faultless(rig).load_offered, 6000, 10);
+}
+
+TEST(Peers, MakeUpOnlyAFifthOfASecondOfAHeavyLoad) {
+  Rig rig("[{group: a, count: 2}]", "{pps: 50000}");
+  rig.begin();
+  rig.run_for(100ms);
+  stall(rig, 600ms);
+  rig.run_for(100ms);
+  const Record record = rig.finish();
+  EXPECT_NEAR(record.total().load_offered, 20'000, 100);
+  EXPECT_NEAR(record.lab.load_skipped, 20'000, 100);
+}
+
 TEST(Peers, RaiseTheLoadEvenlyOverItsRamp) {
   Rig rig("[{group: a, count: 2}]", "{pps: 4000, ramp_s: 2}");
   rig.begin();

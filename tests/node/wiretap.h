@@ -5,7 +5,7 @@
 namespace perch::node {
 
 // A network on which nothing arrives by itself, and whose clock is set by hand.
-struct Wiretap final : runtime::Network {
+struct Wiretap : runtime::Network {
   struct Sent {
     runtime::Socket socket;
     Endpoint to;

@@ -7,11 +7,8 @@
 #include "sandbox/snapshot.h"
 
 namespace perch::sim {
-namespace {
 
-bool uses_later_field = false;
-
-}  // namespace
+inline bool uses_later_field = false;
 
 sandbox::Snapshot real_snapshot(Time now, const sandbox::Sandbox::State& source) asm("__real_" SNAPSHOT_OF);
 sandbox::Snapshot later_snapshot(Time now, const sandbox::Sandbox::State& source) asm("__wrap_" SNAPSHOT_OF);

@@ -24,6 +24,10 @@ class AsbrPaths : public ::testing::Test {
     return rules;
   }
 
+  static ImportRules rules_of(const Policy& policy) {
+    return {.policy = policy, .sandbox_pools = {prefix("0.0.0.0/0")}};
+  }
+
   static config::RouteDistinguisher rd_of(uint32_t by, uint64_t rd) {
     return config::rd_by_way_of(asbr(by), config::RouteDistinguisher{rd});
   }
@@ -70,7 +74,7 @@ TEST_F(AsbrPaths, ATenantsNameKeepsThemOutButLetsNoneIn) {
     const Policy policy(Policy::Definition{.terms = std::move(terms)});
     const Via via{.rd = rd, .tenant_mark = Shared(TenantMark{"north"})};
     return policy.accepts(
-        policy.decide(narrow_import(policy, Family::ipv4, {}, {}, via, Protocol::ibgp), route));
+        policy.decide(narrow_import(rules_of(policy), Family::ipv4, {}, {}, via, Protocol::ibgp), route));
   };
   const auto term = [](std::vector<std::string> tenants, config::Action action = config::Action::accept) {
     return config::Term{.match = {.tenants = std::move(tenants)}, .action = action};
@@ -102,7 +106,7 @@ TEST_F(AsbrPaths, ATenantsNameChangesNothingOnARouteThatGetsIn) {
   for (size_t n = 0; n < count * count * count; ++n) {
     const Policy policy(
         Policy::Definition{.terms = {kinds[n % count], kinds[n / count % count], kinds[n / count / count]}});
-    const Policy::Terms narrowed = narrow_import(policy, Family::ipv4, {}, {}, via, Protocol::ibgp);
+    const Policy::Terms narrowed = narrow_import(rules_of(policy), Family::ipv4, {}, {}, via, Protocol::ibgp);
     for (const Prefix& prefix : {route, other}) {
       const auto as = [&](std::string_view tenant) {
         return policy.decide(policy.narrow(Family::ipv4, {}, {}, tenant, Protocol::ibgp), prefix);

@@ -89,9 +89,9 @@ class TwoBorders {
   std::array<PeerId, 2> borders{};
   std::map<uint32_t, std::vector<Version>> seen;  // by which each route has forwarded
 
- private:
   static constexpr config::RouteDistinguisher kRd{7};
 
+ private:
   void look(uint32_t route) {
     const auto hops = table.lookup(slash24(route).address);
     const Version version = hops.empty() ? kNone : raw(hops.front().label);
@@ -152,6 +152,89 @@ TEST_P(EitherLeads, MoreHoldsThanAreListedAllEnd) {
   EXPECT_EQ(table.counts(borders[fast], Family::ipv4).received, 0);
   for (uint32_t route = 0; route < kRoutes; ++route)
     ASSERT_EQ(raw(table.lookup(slash24(route).address).front().label), 1) << route;
+}
+
+// As when both borders have restarted, and the one that lags sends much of a table first.
+class ManyHolds : public EitherLeads {
+ protected:
+  static constexpr uint32_t kInASecond = 5000;
+  static constexpr uint32_t kSeconds = 30;
+
+  ManyHolds() {
+    send(fast, {1, kNone}, kInASecond * kSeconds);
+    wait(0s);
+  }
+
+  // In no order of their addresses.
+  static uint32_t route_at(uint32_t second, uint32_t place) { return place * kSeconds + second; }
+
+  void send_for_a_second(uint32_t second) {
+    for (uint32_t place = 0; place < kInASecond; ++place) send(slow, {1}, route_at(second, place));
+  }
+
+  [[nodiscard]] uint32_t in_use_of(uint32_t second) const {
+    uint32_t count = 0;
+    for (uint32_t place = 0; place < kInASecond; ++place)
+      count += table.lookup(slash24(route_at(second, place)).address).empty() ? 0 : 1;
+    return count;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BorderPair, ManyHolds, ::testing::Values(kA, kB));
+
+TEST_P(ManyHolds, EachEndsAtItsSecondThroughCopies) {
+  for (uint32_t second = 0; second < kSeconds + 10; ++second) {
+    if (second < kSeconds) send_for_a_second(second);
+    if (second % 7 == 0) table = copy_at_once(table).value();
+    if (second >= 10) {
+      EXPECT_EQ(in_use_of(second - 10), kInASecond) << second;
+    }
+    if (second >= 9 && second - 9 < kSeconds) {
+      EXPECT_EQ(in_use_of(second - 9), 0) << second;
+    }
+    wait(1s);
+  }
+}
+
+TEST_P(ManyHolds, EndingThemCostsNoMoreAsTheTableGrows) {
+  std::vector<Cost> costs;
+  for (uint32_t second = 0; second < kSeconds; ++second) {
+    send_for_a_second(second);
+    const Cost before = table.spent();
+    wait(1s);
+    costs.push_back(table.spent() - before);
+  }
+  ASSERT_EQ(in_use_of(kSeconds - 10), kInASecond);
+  EXPECT_LT(costs.back(), costs[kSeconds / 2] * 21 / 20);
+}
+
+TEST_P(ManyHolds, ThoseOfEveryLengthOfBothFamiliesEnd) {
+  for (const uint32_t second : {0, 1}) send_for_a_second(second);
+  wait(1s);
+  std::vector<Prefix> prefixes;
+  for (const IpAddress& longest :
+       {address("255.255.255.255"), address("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff")}) {
+    for (uint8_t length = 0; length <= 8 * longest.bytes().size(); ++length)
+      prefixes.push_back(Prefix{longest, length}.network());
+  }
+  const NextHop hop{NextHop::Kind::backbone, address("100.64.1.9"), {}, config::Label{1}};
+  for (const Prefix& each : prefixes) table.announce(borders[slow], {kRd, hop}, attributes_of(1), {&each, 1});
+  const auto accepted = [&] {
+    return table.counts(borders[slow], Family::ipv4).accepted +
+           table.counts(borders[slow], Family::ipv6).accepted;
+  };
+  wait(9s);
+  EXPECT_EQ(accepted(), 2 * kInASecond);
+  wait(1s);
+  EXPECT_EQ(accepted(), 2 * kInASecond + prefixes.size());
+}
+
+TEST_P(ManyHolds, AllEndAtOnceIfTheOtherLosesItsSession) {
+  for (uint32_t second = 0; second < 5; ++second, wait(1s)) send_for_a_second(second);
+  ASSERT_EQ(in_use_of(4), 0);
+  table.flush(borders[fast], Family::ipv4);
+  wait(0s);
+  for (uint32_t second = 0; second < 5; ++second) EXPECT_EQ(in_use_of(second), kInASecond) << second;
 }
 
 TEST_P(EitherLeads, AReplacedRouteStaysReplacedThroughACopyAndNewRules) {
@@ -298,6 +381,64 @@ TEST_P(EitherLeads, NothingWaitsForOneThatHasLostItsSession) {
   wait(0s);
   send(slow, {kNone, 3});
   EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2, kNone, 3));
+}
+
+// Both have restarted and send their tables anew, each in its own order. `slow` is found to lag, but ends
+// first.
+class BothRestart : public EitherLeads {
+ protected:
+  void restart() {
+    for (const PeerId border : borders) table.mark_stale(border, Family::ipv4);
+    wait(0s);
+    send(fast, {1, 2}, /*route=*/1);
+  }
+
+  void end_table() {
+    wait(1s);
+    for (const PeerId border : borders) table.flush_stale(border, Family::ipv4);
+    wait(20s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BorderPair, BothRestart, ::testing::Values(kA, kB));
+
+TEST_P(BothRestart, ARouteThatIsSentAgainStaysInUse) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  restart();
+  send(slow, {1});
+  end_table();
+  EXPECT_THAT(seen[0], ElementsAre(1));
+}
+
+TEST_P(BothRestart, SoDoesOneThatHasChangedMeanwhile) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  restart();
+  send(slow, {2});
+  end_table();
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+}
+
+TEST_P(BothRestart, SoDoesOneThatOnlyEitherHad) {
+  for (const size_t side : {fast, slow}) {
+    send(side, {1});
+    restart();
+    send(slow, {1});
+    end_table();
+    EXPECT_THAT(seen[0], ElementsAre(1));
+    wait(200s);
+    send(slow, {kNone});
+    wait(200s);
+    seen.clear();
+  }
+}
+
+TEST_P(BothRestart, ButAnEchoStillWaits) {
+  restart();
+  send(fast, {1, kNone});
+  send(slow, {1});
+  wait(9s);
+  send(slow, {kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone));
 }
 
 TEST_P(EitherLeads, OneThatIsAheadCeasesToLag) {
@@ -490,6 +631,27 @@ TEST_P(EitherLeads, ALostBordersRoutesStayIfTheOtherHadOnlyLostTheirPeer) {
     EXPECT_FALSE(table.outvote_stale(borders[slow]));
   }
   EXPECT_THAT(seen[0], ElementsAre(1));
+}
+
+TEST_P(EitherLeads, ALostBordersNewsIsSparedForAWhileButNothingThatTheOtherHasWithdrawn) {
+  for (const uint32_t route : {1, 2}) {
+    for (const size_t side : {fast, slow}) send(side, {1}, route);
+  }
+  send(fast, {1});
+  table.note_lost_peer_of(borders[slow]);  // or the lost one is behind, and none of its routes is spared
+  send(slow, {kNone}, /*route=*/1);
+  table.mark_stale(borders[fast], Family::ipv4);
+  const auto is_in_use = [&](uint32_t route) { return !table.lookup(slash24(route).address).empty(); };
+  for (const Duration pause : {0s, 9s}) {
+    wait(pause);
+    EXPECT_FALSE(table.outvote_stale(borders[fast]));
+  }
+  EXPECT_TRUE(is_in_use(0));
+  EXPECT_FALSE(is_in_use(1));
+  wait(1s);
+  table.outvote_stale(borders[fast]);
+  wait(0s);
+  EXPECT_TRUE(table.outvote_stale(borders[fast]));
 }
 
 TEST_P(EitherLeads, ALostTableLeavesNoWalkToMake) {

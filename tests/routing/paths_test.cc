@@ -10,7 +10,7 @@
 namespace perch::routing {
 namespace {
 
-class PathsTest : public testing::Test {
+class PathsTest : public ::testing::Test {
  protected:
   PathId path(NextHop::Kind kind, uint32_t local_pref,
               std::initializer_list<ExtendedCommunity> targets = {}) {

@@ -23,14 +23,14 @@ def run(name, backbone, seed, *marks):
 
 
 RUNS = [
-    run("reflector-reboot", "borders", 53910, known_bug("KN119", "expect: delay_p99_us"),
-        known_bug("KN119b", r"partitions: lost \d+ packets")),
+    run("reflector-reboot", "borders", 53910, known_bug("KN119", "expect: delay_p99_us")),
     run("crash-80-no-copy", "direct", 29505, known_bug("KN120", "expect: backbone_withdrawals")),
     run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)"),
         known_bug("KN60", LOSS)),
     run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
     run("full-site-four-hosts", "borders", 86001,
         known_bug("KN121", f"{LOSS}|expect: (packets_lost|pps_delivered|worst_loss)")),
+    run("full-site-night", "borders", 70116, known_bug("LX3", "expect: (converge_s|steps.0.excess_stall_ms)")),
     run("borders-lost", "borders", 91003, known_bug("BL1", f"{LOSS}|expect: worst_loss_window_ms")),
     run("machines-fail-on-one-machine", "borders", 99703),
     run("busy-gates-patched", "borders", 83413,
@@ -40,12 +40,14 @@ RUNS = [
     run("gate-drained-at-peak", "borders", 66102, known_bug("LX5", LOSS)),
     run("slow-hosts-under-churn", "borders", 66001, known_bug("KN11", "one_owner: ")),
     run("gate-silent", "borders", 57229, known_bug("KN126", "expect: worst_gap_ms")),
+    run("gate-silent", "borders", 70110, known_bug("NT5", "a session was reset")),
     run("slow-leader", "borders", 82630, known_bug("KN127", f"{LOSS}|expect: (patch_all_s|packets_lost|moves) ")),
     run("large-site", "borders", 5002, known_bug("KN128", NO_START), needs_root),
     run("full-site-plain", "direct", 90412,
         known_bug("KN129", f"{LOSS}|{SHORT_LOAD}|expect: (packets_lost|pps_delivered|route_delay_max_ms)"), needs_root),
     run("ten-million", "direct", 1, known_bug("KN129", f"{LOSS}|{SHORT_LOAD}|expect: packets_lost"), needs_root),
     run("fleet-on-one-machine", "direct", 1, known_bug("KN130", NO_START)),
+    run("fleet-on-one-machine", "borders", 70117, known_bug("KN130", f"{LOSS}|a session was reset")),
 ]
 
 

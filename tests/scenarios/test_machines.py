@@ -108,8 +108,9 @@ expect_at_least: {mesh_expiries: 8, crossing_lost: 200, steps.1.sites.1.moves: 1
 """
 
 
-def test_a_site_that_is_cut_off_unannounced_drains_by_itself(tmp_path):
-    (tmp_path / "sites.yaml").write_text(TWO_SITES)
+@pytest.mark.parametrize("backbone", ["direct", "joined"])
+def test_a_site_that_is_cut_off_unannounced_drains_by_itself(tmp_path, backbone):
+    (tmp_path / "sites.yaml").write_text(TWO_SITES.replace("hosts: 3", f"hosts: 3, backbone: {backbone}"))
     addresses = [f"10.0.0.{number}" for number in range(1, 14)]
     near = [*addresses[0:5], addresses[10]]  # site 0's nodes and peers
     far = [5, 6, 7, 8, 9, 11]

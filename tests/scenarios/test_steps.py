@@ -42,6 +42,12 @@ def test_two_sites_behind_borders_are_patched(tmp_path):
     assert report["violations"] == [] and outcomes(report) == ["done", "done"]
 
 
+@pytest.mark.parametrize("pairs", [1, 2])
+def test_two_joined_sites_are_patched(tmp_path, pairs):
+    report = play(tmp_path, FILES / "patch.yaml", "--backbone", "joined", "--border-pairs", pairs)
+    assert report["violations"] == [] and outcomes(report) == ["done", "done"]
+
+
 def test_the_members_of_one_vpn_are_patched(tmp_path):
     assert outcomes(held(tmp_path, "one-vpn")) == ["done"]
 

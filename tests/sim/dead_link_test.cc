@@ -1,6 +1,8 @@
 // One of the links among which the underlay shares source ports is dead. A gate can steer only what it sends.
 
 #include "seated_site_fixture.h"
+#include "wire/bfd.h"
+#include "wire/vxlan.h"
 
 namespace perch::sim {
 namespace {
@@ -36,6 +38,65 @@ TEST_F(DeadLink, OfTheGateAloneMovesTheCustomerWithinThreeSeconds) {
     timeline.run_for(60s);
   }
 }
+
+// The parameters are BFD's interval, and the number of customers.
+class DeadLinkUnderBfd : public SeatedSiteTest,
+                         public testing::WithParamInterface<std::tuple<uint32_t, uint32_t>> {
+ protected:
+  DeadLinkUnderBfd() : SeatedSiteTest(scenario(), {.io_nodes = 2}) {}
+
+  static lab::Scenario scenario() {
+    const auto [ms, customers] = GetParam();
+    lab::Scenario scenario =
+        one_customer({.name = "c", .count = customers, .routes = {20, 20}, .bfd = 1, .bfd_ms = ms});
+    scenario.load.framing = lab::LoadFraming::plain;
+    return scenario;
+  }
+
+  void SetUp() override {
+    start_customers();
+    timeline.run_for(20s);
+  }
+
+  static bool is_bfd(const Datagram& datagram) {
+    if (datagram.peer.port == kFabricPort) return false;
+    const auto ethernet = wire::parse_ethernet(datagram.bytes.subspan(wire::kVxlanHeaderBytes));
+    const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+    return packet && wire::parse_bfd(*packet, wire::kBfdPort);
+  }
+
+  Machine& gate() { return holder_of("gate"); }
+  uint64_t resets() { return outside.shard().progress().session_resets; }
+
+  const Ipv4Address its_switch = switch_address(lab::SwitchRole::customers);
+};
+
+TEST_P(DeadLinkUnderBfd, ThatTheRoutersPacketsTakeResetsNoSession) {
+  for (const uint8_t port : {1, 4, 6, 11, 13, 16}) {
+    const Ipv4Address first = gate().address();
+    underlay.set_filter([=, this](Ipv4Address from, const Datagram& datagram) {
+      if (from == first) return datagram.flow_port == port;
+      return from == its_switch && datagram.peer.address == first && is_bfd(datagram);
+    });
+    timeline.run_for(1s);
+    EXPECT_NE(gate().address(), first) << +port;
+    underlay.set_filter({});
+    timeline.run_for(40s);
+    ASSERT_EQ(resets(), 0U) << +port;
+  }
+}
+
+TEST_P(DeadLinkUnderBfd, IsNotBlamedForARouterThatFallsSilent) {
+  const Ipv4Address first = gate().address();
+  underlay.set_filter(
+      [this](Ipv4Address from, const Datagram& datagram) { return from == its_switch && is_bfd(datagram); });
+  timeline.run_for(std::get<0>(GetParam()) * 3ms + 30ms);
+  EXPECT_GE(resets(), std::get<1>(GetParam()));
+  EXPECT_EQ(gate().address(), first);
+}
+
+INSTANTIATE_TEST_SUITE_P(MsAndCustomers, DeadLinkUnderBfd,
+                         testing::Combine(testing::Values(100, 300), testing::Values(1, 32)));
 
 TEST_F(DeadLink, MovesNobodyToALossyStandby) {
   const std::string first = gate();

@@ -93,7 +93,11 @@ def test_sessions_that_were_reset_for_minutes_are_not_called_flapping_for_longer
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.known_bug("ME4", "lost packets over")
 def test_a_gate_that_is_cut_off_between_its_terms_costs_no_packet_after_the_takeover():
     done = simulate("--first", "9390452", "--seeds", "1")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_a_restarted_borders_new_routes_stay_until_the_other_border_is_heard_again():
+    done = simulate("--backbone", "asbrs", "--first", "449", "--seeds", "1")
     assert done.returncode == 0, done.stdout + done.stderr

@@ -109,6 +109,57 @@ TEST_F(BilledBytes, DoNotFallWhenAGateAndTheLeaderDieJustAfterAReading) {
   EXPECT_EQ(core_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
 }
 
+// The parameters are for how long, and who reads the counters at the end of that.
+enum class Client : uint8_t { none, show, scrape };
+class StandbyCutFromItsGate : public BilledBytes,
+                              public testing::WithParamInterface<std::tuple<int, Client>> {};
+
+INSTANTIATE_TEST_SUITE_P(ForMs, StandbyCutFromItsGate,
+                         testing::Combine(testing::Values(1200, 20'000),
+                                          testing::Values(Client::none, Client::show, Client::scrape)));
+
+TEST_P(StandbyCutFromItsGate, GoesOnFromNoLessThanWasShownWhenGateAndLeaderDie) {
+  const auto [for_ms, client] = GetParam();
+  start_customers();
+  spare(site.io_nodes()).kill();
+  timeline.run_for(5s);
+  Machine& gate = holder_of("gate");
+  const Json before = core_circuit();
+  uint64_t shown = before.at("received_bytes");
+  cut(gate, {&holder_of("standby")});
+  timeline.run_for(for_ms * 1ms);
+  outside.shard().stop_load(timeline.now());
+  if (client == Client::show) shown = core_circuit().at("received_bytes");
+  if (client == Client::scrape) shown = scraped_bytes("core").value();
+  gate.power_off();
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(15s);
+  EXPECT_GE(core_circuit().at("received_bytes"), shown);
+  EXPECT_EQ(core_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+  const uint64_t sent = finish().packets_sent;
+  EXPECT_GT(get(customer + "/show/circuits").at("forwarded_packets").get<uint64_t>() + 7000, sent);
+  EXPECT_LE(get(customer + "/show/circuits").at("forwarded_packets"), sent);
+}
+
+TEST_F(BilledBytes, DoNotFallToAStoredReadingThatTheStandbyHasSincePassed) {
+  start_customers();
+  spare(site.io_nodes()).kill();
+  Machine& gate = holder_of("gate");
+  Machine& standby = holder_of("standby");
+  cut(gate, {&standby});
+  timeline.run_for(10s);
+  mend(gate.address(), standby.address());
+  timeline.run_for(10s);
+  outside.shard().stop_load(timeline.now());
+  const Json before = core_circuit();
+  gate.power_off();
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(15s);
+  EXPECT_GE(core_circuit().at("received_bytes"), before.at("received_bytes"));
+}
+
 TEST_F(BilledBytes, AreStillShownWhileTheOnlyStandbyIsCutOff) {
   start_customers();
   spare(site.io_nodes()).kill();

@@ -35,6 +35,7 @@ REQUESTS = [
     ("GET", "/v1/customers?search=branch&limit=2&after=branch-0", None, 200),
     ("GET", "/v1/customers/branch-0/show/routes?view=received&limit=5", None, 200),
     ("GET", "/v1/customers/branch-0/show/claims?prefix=10.0.0.0/8", None, 400),
+    ("GET", "/v1/customers/branch-0/show/awaited?customers=branch-0", None, 400),
     ("GET", "/v1/customers/branch-0/show/explain?prefix=10.0.0.2", None, 200),
     ("GET", "/v1/customers/branch-0/show/trace?source=10.9.9.9&destination=10.0.0.2&circuit=core", None, 200),
     ("POST", "/v1/customers/branch-0/ping", {"to": "10.0.0.2", "timeout_ms": 50}, 200),
@@ -124,6 +125,8 @@ def test_a_borders_claims_fit_their_description():
     with running_fleet("tests/web/borders.yaml") as fleet:
         status, answer = fleet.sites[0].ask("GET", target)
         validate(fleet.sites[0].ask("GET", "/v1/borders")[1], OPERATIONS["GET", "/v1/borders"]["responses"]["200"])
+        validate(fleet.sites[0].ask("GET", "/v1/customers/border:a/show/awaited?customers=nobody")[1],
+                 OPERATIONS["GET", "/v1/customers/{name}/show/awaited"]["responses"]["200"])
         validate(fleet.sites[0].ask("POST", "/v1/borders/spread", {})[1], OPERATIONS["POST", "/v1/borders/spread"]["responses"]["200"])
     assert status == 200, answer
     validate(answer, OPERATIONS["GET", "/v1/customers/{name}/show/claims"]["responses"]["200"])

@@ -11,6 +11,7 @@
 #include "cli/configuring/delivery.h"
 #include "cli/configuring/in_effect.h"
 #include "cli/output.h"
+#include "cli/progress.h"
 
 namespace perch::cli {
 namespace {
@@ -204,6 +205,40 @@ void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delive
   }
 }
 
+void remove_pairs_beyond(Client& client, const Arguments& arguments, config::PairNumber pairs) {
+  const auto is_idle = [&](const Json& border) {
+    return border.at("pair") <= pairs || border.value("clients", 1) == 0;
+  };
+  const auto are_idle = [&] { return std::ranges::all_of(client.get("/v1/borders").at("borders"), is_idle); };
+  if (!Progress(arguments.timeout_s).wait(are_idle)) give_up(Cause::failed, "they still have clients");
+  const Json stored = client.get("/v1/site");
+  Json site = stored.at("config");
+  site["borders"]["pairs"] = pairs;
+  Json& addresses = site["borders"]["addresses"];
+  while (addresses.size() > pairs * config::kBorderIds.size()) addresses.erase(addresses.size() - 1);
+  const Json answer = submit(client, {.comment = "the pairs of borders that the backup lacks"}, "/v1/apply",
+                             Json{{"based_on", stored.at("revision")}, {"site", site}}.dump(), {});
+  fmt::print(stderr, "they are removed as of revision {}\n", text_at(answer, "revision"));
+}
+
+// A restore to a blank site keeps the pairs of borders that run, so that their customers lose no routes. It
+// has succeeded whether or not they can be removed.
+void remove_kept_pairs(const Arguments& arguments, Delivery& delivery) {
+  const config::Document& document = delivery.file.document;
+  if (arguments.dry_run || !document.backup || !document.site || !document.site->borders) return;
+  const config::PairNumber pairs = document.site->borders->pair_count();
+  try {
+    if (delivery.client.get("/v1/site").value("/config/borders/pairs"_json_pointer, 1U) <= pairs) return;
+    std::fflush(stdout);
+    fmt::print(stderr, "the pairs of borders that the backup lacks run on until their customers have left\n");
+    remove_pairs_beyond(delivery.client, arguments, pairs);
+  } catch (const Failure& failure) {
+    fmt::print(stderr,
+               "the backup is restored, but site.borders.pairs may have yet to be lowered to {}: {}\n", pairs,
+               failure.message);
+  }
+}
+
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
   std::vector<Delivery> deliveries = address(arguments, files);
@@ -213,9 +248,13 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
     store_extranets(arguments, others);
   }
   for (const Delivery& delivery : deliveries) warn_of_fast_bfd(delivery.file);
-  if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
-  auto& [file, client] = deliveries.front();
-  report(client, arguments, submit_file(client, arguments, path, file, query), &file.document);
+  if (is_fleet(arguments.api)) {
+    deliver_to_fleet(arguments, deliveries, path, query);
+  } else {
+    auto& [file, client] = deliveries.front();
+    report(client, arguments, submit_file(client, arguments, path, file, query), &file.document);
+  }
+  for (Delivery& delivery : deliveries) remove_kept_pairs(arguments, delivery);
 }
 
 Query with_prune(const Arguments& arguments, Query query) {

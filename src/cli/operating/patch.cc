@@ -550,7 +550,9 @@ class SitePatch {
     wait_until_all_is_well();
     // A drained host is used again by a customer that has no other.
     wait_until_drained(nodes, drains, /*again=*/true);
-    update_moves();  // for the report of a run that is killed in the reboot
+    // The run may be killed in the reboot, and the leader and the gates forget their pauses in it.
+    promises_.note_interruptions();
+    update_moves();
   }
 
   void wait_until_drained(const Names& nodes, Json& drains, bool again = false) {

@@ -9,6 +9,7 @@
 #include "cli/operating/promises.h"
 #include "cli/output.h"
 #include "cli/sites/fleet.h"
+#include "config/large_border.h"
 
 namespace perch::cli {
 namespace {
@@ -93,6 +94,31 @@ std::string require_compatible_build(Site& site, const std::string& version) {
   return parts.str(1);
 }
 
+// A leader of 0.2.1 would move them, and a later one would block the patch half way.
+void require_no_move_of_large_borders(Site& site) {
+  const Json borders = site.client.get("/v1/borders").value("borders", Json::array());
+  Names large;
+  std::set<std::string> hosts;
+  for (const Json& border : borders) {
+    const uint64_t bytes = border.value("memory_bytes", uint64_t{0});
+    bool would_move = false;
+    for (const Json& node : site.nodes) {
+      const std::string name = node.at("name");
+      const bool has_seat = name == text_at(border, "owner") || name == text_at(border, "shadow");
+      if (bytes < config::kLargeBorderBytes || !has_seat || text_at(node, "build") == site.build) continue;
+      hosts.insert(site.name() + "/" + name);
+      would_move = true;
+    }
+    if (would_move) large.push_back(fmt::format("{} has {} MB", text_at(border, "name"), bytes >> 20));
+  }
+  if (large.empty()) return;
+  give_up(
+      Cause::failed,
+      "{}, too much to move to another build; nothing was touched. Give --skip {}, and then restart those "
+      "hosts as the manual's page on releases says",
+      fmt::join(large, " and "), fmt::join(hosts, ","));
+}
+
 void require_nodes_in(const std::string& rack, const std::vector<Site>& sites) {
   std::set<std::string> racks;
   for (const Site& site : sites) {
@@ -157,8 +183,9 @@ std::vector<Site> survey(const Arguments& arguments) {
     give_up(Cause::bad_input, "--only and --skip leave no node to patch");
   }
   for (Site& site : sites) {
-    if (!arguments.patch.version.empty())
-      site.build = require_compatible_build(site, arguments.patch.version);
+    if (arguments.patch.version.empty()) continue;
+    site.build = require_compatible_build(site, arguments.patch.version);
+    require_no_move_of_large_borders(site);
   }
   return sites;
 }

@@ -43,7 +43,7 @@ void Promises::check_now_and_then() {
 }
 
 void Promises::note_interruptions() {
-  note_outages();
+  note_incidents();
   note_handovers();
 }
 
@@ -53,7 +53,8 @@ void Promises::note_pause(const std::string& customer, double pause_s) {
   report_.longest_paused = customer;
 }
 
-// A customer shows only the last pause at its present gate, and a rack's wave moves the gate too.
+// I/O nodes of 0.2.1 report no `longest_pauses`, and nor does a new leader know those of one that has
+// restarted.
 void Promises::note_handovers() {
   const auto asked_at = Clock::now();
   Query query{{"kind", "moved"}, {"within_s", std::to_string((asked_at - handovers_read_at_) / 1s + 2)}};
@@ -69,8 +70,12 @@ void Promises::note_handovers() {
   handovers_read_at_ = asked_at;
 }
 
-void Promises::note_outages() {
+void Promises::note_incidents() {
   const Json answer = client_.get("/v1/incidents");
+  for (const Json& pause : answer.value("longest_pauses", Json::array())) {
+    if (from_seconds(pause.at("age_s")) <= Clock::now() - began_at_)
+      note_pause(pause.at("customer"), pause.at("pause_s"));
+  }
   for (const Json& incident : answer.value("incidents", Json::array())) {
     if (from_seconds(incident.at("age_s")) > Clock::now() - began_at_) continue;
     for (const Json& victim : incident.at("customers")) {
@@ -115,16 +120,12 @@ void Promises::check_customers(Doubts& doubts) {
   for (const Json& customer : sandboxes_in(answer)) {
     const std::string name = customer.at("name");
     const std::string subject = describe(name);
-    const uint64_t id = customer.at("id");
     if (customer.at("state") != "serving") {
       doubts[subject + " is not being served"] = kUnheard;
       continue;
     }
     if (customer.at("protected_as_site_allows") != true)
       doubts[subject + " is not protected"] = is_recovering_ ? kForEver : kUnprotected;
-    const double pause_s = customer.value("pause_s", 0.0);
-    double& last_pause_s = pauses_s_.try_emplace(id, pause_s).first->second;
-    if (std::exchange(last_pause_s, pause_s) != pause_s) note_pause(name, pause_s);
     if (const auto resets = reset_counter_.take(customer)) {
       note_resets(name, *resets, doubts);
     } else {

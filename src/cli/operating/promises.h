@@ -46,7 +46,7 @@ class Promises {
 
   void note_resets(const std::string& customer, const ResetCounter::Resets& resets, Doubts& doubts);
   void note_pause(const std::string& customer, double pause_s);
-  void note_outages();
+  void note_incidents();
   void note_handovers();
   void check_customers(Doubts& doubts);
   void check_nodes(Doubts& doubts);
@@ -59,7 +59,6 @@ class Promises {
   std::set<std::string> excused_;
   std::map<std::string, std::string> incarnations_;
   ResetCounter reset_counter_{client_};
-  std::map<uint64_t, double> pauses_s_;  // by the id of each customer that has been seen served
   std::map<std::string, Clock::time_point> doubted_since_;
   std::optional<Clock::time_point> checked_at_;
   Clock::time_point began_at_ = Clock::now();

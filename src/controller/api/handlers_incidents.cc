@@ -54,6 +54,17 @@ Json heading_of(const Incident& incident, Time now) {
           {"causes", std::move(causes)}};
 }
 
+Json pauses_view(Cell& cell, Time now) {
+  Json view = Json::array();
+  for (const auto& [id, length, ended_at] : cell.pauses.all()) {
+    const Customer* customer = cell.find(id);
+    view.push_back({{"customer", customer != nullptr ? customer->name() : fmt::format("#{}", raw(id))},
+                    {"age_s", to_seconds(now - ended_at)},
+                    {"pause_s", to_seconds(length)}});
+  }
+  return view;
+}
+
 }  // namespace
 
 Answer list_incidents(const Call& call) {
@@ -66,11 +77,11 @@ Answer list_incidents(const Call& call) {
   std::multimap<Time, std::pair<Json, std::vector<Row>>, std::greater<>> incidents;
   for (const Incident& each : cell.incidents.all())
     incidents.emplace(each.began_at, std::pair(heading_of(each, now), rows_of(cell, each, now)));
-  return deferred([incidents = std::move(incidents)] {
+  return deferred([incidents = std::move(incidents), pauses = pauses_view(cell, now)] {
     Json list = Json::array();
     for (const auto& [heading, rows] : std::views::values(incidents))
       list.emplace_back(heading)["customers"] = victims_view(rows);
-    return Json{{"incidents", std::move(list)}};
+    return Json{{"incidents", std::move(list)}, {"longest_pauses", pauses}};
   });
 }
 

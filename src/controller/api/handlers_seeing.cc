@@ -1,5 +1,8 @@
 // The requests that only look: at the site, and into a sandbox or at a gate, whose node then answers.
 
+#include <absl/strings/str_split.h>
+
+#include "config/internet.h"
 #include "config/text.h"
 #include "controller/api/circuits_view.h"
 #include "controller/api/disabled_rows.h"
@@ -11,6 +14,7 @@ namespace perch::controller {
 namespace {
 
 constexpr Duration kCaptureLease = 5s;
+constexpr size_t kMostAwaited = 100;
 
 // All that pass its frames, or have just done so.
 std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) {
@@ -63,6 +67,22 @@ Reply with_gates_policers(const Call& call, CustomerId id, Json arguments, Reply
   };
 }
 
+// By their config, as a new customer may have yet to tell the border what it imports.
+void ask_for_awaited(const Call& call, const Customer& border, Reply reply) {
+  if (auto refusal = call.refuse_arguments_but({"customers"})) return reply(*std::move(refusal));
+  const std::vector<std::string> names = absl::StrSplit(call.argument("customers"), ',', absl::SkipEmpty());
+  if (names.size() > kMostAwaited)
+    return reply(invalid({"customers", fmt::format("must be {} at most", kMostAwaited)}));
+  Json targets = Json::object();
+  for (const std::string& name : names) {
+    const Customer* customer = call.cell().find(name);
+    if (customer == nullptr || customer->config().pair() != border.config().pair()) continue;
+    for (const auto each : config::imported_targets(*call.cell().site, customer->config()))
+      targets[name].push_back(raw(each));
+  }
+  call.leader.queries.ask(call.request, border, "awaited", to_text(targets), std::move(reply));
+}
+
 void scrape(const Call& call, Role counted_by, Reply reply) {
   if (auto refusal = call.refuse_arguments_but({"customer"})) return reply(*std::move(refusal));
   const Customer* only = call.cell().find(call.argument("customer"));
@@ -84,6 +104,8 @@ void show(const Call& call, Reply reply) {
   if (!customer) return reply(no_such_customer(call.cell(), call.names[0]));
   if (!config::is_printable(call.names[1]) || call.names[1] == "ping" || call.names[1] == "clear")
     return reply(not_found("there is nothing of that name to show"));
+  if (call.names[1] == "awaited" && customer->is_border())
+    return ask_for_awaited(call, *customer, std::move(reply));
   Json arguments(call.request.query);
   if (arguments.contains("limit")) {
     const auto limit = config::parse_number(call.argument("limit"), UINT32_MAX);

@@ -71,6 +71,14 @@ void Queries::open_query(const Node& node, const std::string& what, std::string 
   open_[last_id_] = std::move(open);
 }
 
+Reply once_stored(Ledger& ledger, Reply reply) {
+  return [&ledger, reply = std::move(reply)](Response response) {
+    ledger.then([reply, response = std::move(response)](Outcome outcome) {
+      reply(outcome == Outcome::committed ? response : refused("the leader is changing; try again"));
+    });
+  };
+}
+
 void Queries::ask_for_counters(const Principal& caller, CustomerId customer, Reply reply, std::string part) {
   const uint64_t id = ++last_id_;
   open_[id] = {"", customer, caller, cell_.now() + kTimeout, nullptr, std::move(reply), true};
@@ -87,6 +95,7 @@ void Queries::ask_counting_gate(uint64_t id, Open& query) {
   proto::FromController message;
   message.mutable_read_counters()->set_id(id);
   message.mutable_read_counters()->set_what(query.part);
+  message.mutable_read_counters()->set_stores_unkept(true);
   message.mutable_read_counters()->set_customer(raw(query.customer));
   send(cell_, node->stream, message);
 }
@@ -136,8 +145,10 @@ void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
   if (found->second.is_for_counters && !answer.has_counts()) return found->second.node.clear();
   if (found->second.is_for_counters && found->second.part.empty()) {
     Customer* customer = cell_.find(found->second.customer);
-    if (customer != nullptr && !note_read_counts(*customer, node->name(), answer.counts()))
+    const bool is_unkept = !answer.unkept().empty();
+    if (customer != nullptr && !note_read_counts(cell_, *customer, node->name(), answer.counts(), is_unkept))
       return found->second.node.clear();
+    if (is_unkept) found->second.reply = once_stored(cell_.ledger, std::move(found->second.reply));
   }
   if (found->second.command && answer.is_not_owner()) return found->second.node.clear();
   const Open query = std::move(open_.extract(found).mapped());

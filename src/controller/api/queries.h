@@ -8,6 +8,9 @@
 
 namespace perch::controller {
 
+// Holds the response back until all that the leader has written is committed.
+Reply once_stored(Ledger& ledger, Reply reply);
+
 class Queries {
  public:
   Queries(Cell& cell, RateLimits& rate_limits, uint64_t generation);

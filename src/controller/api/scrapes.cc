@@ -47,6 +47,7 @@ void Scrapes::read_unasked() {
 
 void Scrapes::ask_all(Scrape& scrape, Role counted_by, const Customer* only) {
   scrape.question.set_id(queries_.next_id());
+  scrape.question.set_stores_unkept(true);
   scrape.question.set_is_only_customer(only != nullptr);
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     const bool holds_any = only != nullptr ? node.customers.contains(only->id) : !node.customers.empty();
@@ -68,13 +69,16 @@ void Scrapes::ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_custo
 
 // A node that has been replaced may not know it yet. Its figures between two of its successor's would be
 // billed again, so they are left out.
-void Scrapes::review(const std::string& node, std::string& page) {
+void Scrapes::review(const std::string& node, proto::Answer& answer) {
+  std::string& page = *answer.mutable_counter_page();
+  const std::set<uint32_t> unkept(answer.unkept().begin(), answer.unkept().end());
   proto::CounterPageOutline outline;
   if (!outline.ParseFromString(page)) return page.clear();
   const auto is_void = [&](const proto::CounterPageOutline::Customer& entry) {
     Customer* customer = cell_.find(CustomerId{entry.id()});
     if (customer == nullptr) return true;
-    if (entry.has_counts()) return !note_read_counts(*customer, node, entry.counts());
+    if (entry.has_counts())
+      return !note_read_counts(cell_, *customer, node, entry.counts(), unkept.contains(entry.id()));
     return customer->serving() == nullptr || customer->serving()->node != node;
   };
   auto& entries = *outline.mutable_customers();
@@ -105,7 +109,8 @@ void Scrapes::on_answer(runtime::StreamId stream, proto::Answer& answer) {
       std::ranges::find(open_, answer.id(), [](const Scrape& each) { return each.question.id(); });
   if (scrape == open_.end() || !scrape->awaited.contains(stream)) return;
   scrape->bytes += sizeof(std::string) + answer.counter_page().size();
-  review(scrape->awaited[stream].node, *answer.mutable_counter_page());
+  review(scrape->awaited[stream].node, answer);
+  scrape->has_unkept |= !answer.unkept().empty();
   if (scrape->reply) scrape->counters->pages.push_back(std::move(*answer.mutable_counter_page()));
   if (answer.next_customer() > scrape->awaited[stream].first_customer && scrape->bytes < kMaxBytes)
     return ask(*scrape, stream, answer.next_customer());
@@ -132,8 +137,8 @@ void Scrapes::finish_complete() {
     if (!scrape.awaited.empty()) return false;
     if (!scrape.reply) return true;
     rate_limits_.charge(cell_.now(), scrape.caller, scrape.bytes);
-    scrape.reply(
-        {.render = [counters = scrape.counters] { return metrics_text(*counters); }, .is_bulky = true});
+    const Reply reply = scrape.has_unkept ? once_stored(cell_.ledger, scrape.reply) : scrape.reply;
+    reply({.render = [counters = scrape.counters] { return metrics_text(*counters); }, .is_bulky = true});
     return true;
   });
 }

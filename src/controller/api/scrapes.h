@@ -46,11 +46,12 @@ class Scrapes {
     std::map<runtime::StreamId, Source> awaited;
     std::shared_ptr<ScrapedCounters> counters = std::make_shared<ScrapedCounters>();
     size_t bytes = 0;
+    bool has_unkept = false;  // see site/counter_relay.h
   };
 
   void ask_all(Scrape& scrape, Role counted_by, const Customer* only);
   void read_unasked();
-  void review(const std::string& node, std::string& page);
+  void review(const std::string& node, proto::Answer& answer);
   void ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer);
   void finish_complete();
   void keep(runtime::StreamId stream, proto::KeptCounts& kept);

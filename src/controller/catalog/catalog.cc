@@ -252,6 +252,9 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
                                                         : claim(plan.changes, *plan.site))
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
+  if (auto problem = check_rds(edit, plan)) return *problem;
+  if (auto problem = check_remote_subnets(edit, plan)) return *problem;
+  if (auto problem = check_sandbox_pools(edit, plan)) return *problem;
   if (auto problem = check_partners_fit(edit, plan)) return *problem;
   if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
   if (auto problem = check_internet(plan)) return *problem;

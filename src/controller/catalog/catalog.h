@@ -124,6 +124,10 @@ class Catalog {
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
+  // catalog_backbone.cc
+  [[nodiscard]] std::optional<config::Problem> check_remote_subnets(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_sandbox_pools(const Edit& edit, const Plan& plan) const;
+  static std::optional<config::Problem> check_rds(const Edit& edit, const Plan& plan);
   // catalog_pairs.cc
   void choose_pairs(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_pairs_exist(const Plan& plan) const;

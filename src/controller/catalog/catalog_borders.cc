@@ -47,6 +47,30 @@ std::set<Ipv4Address> addresses_of_customers(const Cell& cell, const config::Doc
   return addresses;
 }
 
+// A pair that was added after the backup may have customers, who would lose their routes with it. So the
+// restored site has it as it runs, and it is removed like any other once they have left.
+void keep_running_pairs(config::Site& site, const config::Document& backup, const Cell& cell) {
+  if (!site.borders || backup.backup->border_ids.size() != site.borders->count()) return;
+  Claims claims;
+  std::set<CustomerId> ids;
+  for (const config::Customer& customer : backup.customers) claims.add(customer);
+  for (config::Site wider = site;; site = wider) {
+    config::Borders& borders = wider.borders.value();
+    const size_t first = borders.count();
+    borders.pairs = borders.pair_count() + 1;
+    for (size_t index = first; index < borders.count(); ++index) {
+      const auto running = cell.reported_borders.find(index);
+      if (running == cell.reported_borders.end()) return;
+      const auto& [id, identity] = running->second;
+      const config::Customer border{.name = config::Borders::name_at(index), .identity = identity};
+      if (raw(id) <= backup.backup->last_id || !ids.insert(id).second || claims.check(border, site)) return;
+      claims.add(border);
+      borders.addresses.push_back(identity.address.value());
+    }
+    if (config::validate(wider)) return;
+  }
+}
+
 // The customers of a site, as far as Internet access concerns them.
 class InternetUsers {
  public:
@@ -138,6 +162,7 @@ Result<config::Site, config::Problem> Catalog::complete_site(const Edit& edit) c
     return config::Problem{"site.core.sandbox_addresses",
                            "has no room for more borders; set borders.addresses"};
   if (auto problem = config::validate(site)) return problem->under("site");
+  if (edit.document->backup && cell_.is_blank()) keep_running_pairs(site, *edit.document, cell_);
   return site;
 }
 
@@ -167,7 +192,9 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
       record->config.identity = before->config().identity;
       if (record->config == before->config()) continue;
     } else if (plan.keeps_ids && !edit.document->backup->border_ids.empty()) {
-      change.id = CustomerId{edit.document->backup->border_ids.at(index)};
+      const std::vector<uint32_t>& ids = edit.document->backup->border_ids;
+      change.id = index < ids.size() ? CustomerId{ids[index]} : cell_.reported_borders.at(index).id;
+      if (index >= ids.size()) record->config.identity = cell_.reported_borders.at(index).identity;
     } else if (last_id < kMaxCustomerId) {
       change.id = last_id = CustomerId{raw(last_id) + 1};
     } else {

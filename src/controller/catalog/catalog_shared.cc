@@ -24,15 +24,17 @@ std::optional<config::Problem> Catalog::check_shared(const Plan& plan) const {
   return std::nullopt;
 }
 
-// A service that is stored, in a backup or in the history may stay as open as it is. Its policy may be the
-// site's.
+// A service that is stored, in a backup or in the history may stay as open as it is, and no more. Its policy
+// may be the site's.
 std::optional<config::Problem> Catalog::check_services(const Edit& edit, const Plan& plan) const {
   if (edit.document->backup || edit.is_rollback) return std::nullopt;
   const auto check = [&](const Customer* before, const config::Customer& after) {
-    auto problem = check_partners_prefixes(after, plan.site->shared);
-    if (problem && before != nullptr && check_partners_prefixes(before->config(), cell_.site->shared))
-      problem.reset();
-    return problem;
+    const Service next{after, plan.site->shared};
+    auto problem = check_partners_prefixes(next);
+    if (!problem || before == nullptr) return problem;
+    const Service stored{before->config(), cell_.site->shared};
+    if (!check_partners_prefixes(stored)) return problem;
+    return edit.renames_tenant ? std::nullopt : check_opens_no_further(stored, next);
   };
   std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
   for (const Change& change : plan.changes) {

@@ -8,8 +8,15 @@
 
 namespace perch::controller {
 
+struct Service {
+  const config::Customer& customer;
+  const config::Shared& shared;
+};
+
 // Fails if the customer could take one address from two partners that no term names together.
-std::optional<config::Problem> check_partners_prefixes(const config::Customer& customer,
-                                                       const config::Shared& shared);
+std::optional<config::Problem> check_partners_prefixes(const Service& service);
+
+// The same, but only where `next` accepts something from one of the two that `stored` may not.
+std::optional<config::Problem> check_opens_no_further(const Service& stored, const Service& next);
 
 }  // namespace perch::controller

@@ -4,7 +4,7 @@
 //
 // There are no rules of placement here. The planner itself is run on copies of those customers, each move
 // that it makes is taken to succeed, and it is run again until it has nothing more to do. See
-// journal/bug-dry-run-refuses-after-an-undrain.md.
+// journal/bugs/dry-run-refuses-after-an-undrain.md.
 
 #include "controller/planning/headroom.h"
 

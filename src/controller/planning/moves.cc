@@ -441,8 +441,16 @@ class Review {
     // When a rack comes back, it is the third rack for everyone. Its gate takes its share, and shadows the
     // rest.
     const bool shadow_could_mend = rack_risk({.owner = &owner_, .gate = &gate_}, fleet_) == 0;
-    if (seat == Seat::gate && shadow_could_mend && has_its_share(target, fleet_)) return false;
+    if (seat == Seat::gate && shadow_could_mend && has_enough(target)) return false;
     return rack_risk(after, fleet_) < rack_risk(present(), fleet_);
+  }
+
+  // Of customers, or of packets. Otherwise it would be given back what it has just been relieved of.
+  [[nodiscard]] bool has_enough(const Process& gate) const {
+    const Node* node = fleet_.running(gate);
+    const int64_t share = std::max(LoadSpread::of(Seat::gate, fleet_).mean, kHarmlessLoad);
+    return has_its_share(gate, fleet_) || (node && (node->usage.load + customer_.load(Role::io) > share ||
+                                                    would_exceed_capacity(customer_, *node, nullptr)));
   }
 
   [[nodiscard]] std::optional<std::string> fault_of(Seat seat) {

@@ -1,5 +1,6 @@
 #include "controller/planning/placement.h"
 
+#include "config/large_border.h"
 #include "controller/planning/border_hosts.h"
 #include "controller/planning/headroom.h"
 #include "controller/site/better_paths.h"
@@ -62,6 +63,7 @@ enum class Misfit : uint8_t {
   overloaded,
   packets,
   memory,
+  other_build,
   old_owner,
   none
 };
@@ -168,7 +170,16 @@ class Search {
     if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     if (needs_room && (node.full || node.usage.memory + footprint_ > capacity(node))) return Misfit::memory;
+    if (host && would_mix_large_border(node)) return Misfit::other_build;
     return host && has_owner_of_0_2_0() ? Misfit::old_owner : Misfit::none;
+  }
+
+  [[nodiscard]] bool would_mix_large_border(const Node& host) const {
+    const Process* owner = vacancy_.must_be_no_worse ? customer_.serving() : vacancy_.company.owner;
+    const proto::ReplicaReport* report = customer_.is_border() ? customer_.owner_report() : nullptr;
+    return report != nullptr && report->memory_bytes() >= config::kLargeBorderBytes && owner != nullptr &&
+           fleet_.up(*owner) && !customer_.has_copy(host.process()) &&
+           !fleet_.share_a_build(*owner, host.process());
   }
 
   [[nodiscard]] bool has_owner_of_0_2_0() const {
@@ -504,6 +515,8 @@ class Search {
     switch (nearest) {
       case Misfit::memory:
         return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
+      case Misfit::other_build:
+        return fail("it is too large to be copied to another build, and must be restarted; see the manual");
       case Misfit::old_owner:
         return Error{format_mismatch(*fleet_.find(customer_.serving()->node), fleet_)};
       case Misfit::unreachable:

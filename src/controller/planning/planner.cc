@@ -164,6 +164,7 @@ void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   TermRecord& record = customer.record;
   if (outlives_choice_of_gate(customer, members, cell.fleet)) record.chosen_gate.clear();
   members.epoch = next_epoch(cell, customer);
+  if (record.unkept_counts_from == Epoch{}) record.unkept_counts_from = members.epoch;
   if (record.term) {
     record.term->earlier.push_back(std::exchange(record.term->members, std::move(members)));
   } else {

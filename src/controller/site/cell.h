@@ -12,6 +12,7 @@
 #include "controller/site/switches.h"
 #include "controller/site/term_pace.h"
 #include "controller/store/ledger.h"
+#include "node/longest_pauses.h"
 
 namespace perch::controller {
 
@@ -64,6 +65,7 @@ struct Cell {
   Bypasses bypasses;
   Events events;
   Incidents incidents;
+  node::LongestPauses pauses;  // not stored: the I/O nodes tell each leader of theirs
   Totals totals;
   Histogram outages;
   uint64_t plans = 0;            // of one customer each
@@ -99,6 +101,13 @@ struct Cell {
   EraRecord era;
   bool deletes_strays = false;                // it is committed that the site is not blank
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h
+
+  // Those that hosts have reported while the site was blank, by their places in Borders::addresses.
+  struct RunningBorder {
+    CustomerId id{};
+    config::Identity identity;
+  };
+  std::map<size_t, RunningBorder> reported_borders;
 
   std::set<CustomerId> to_plan;
   std::set<CustomerId> unsettled;  // all that wait for anything, and those that have lately changed

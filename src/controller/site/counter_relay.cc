@@ -2,6 +2,7 @@
 
 #include "controller/site/dispatch.h"
 #include "controller/store/election.h"
+#include "node/counts.h"
 
 namespace perch::controller {
 namespace {
@@ -34,7 +35,22 @@ void pass_on(Cell& cell, const Customer& customer, const Link& gate) {
     order.set_last_read(*customer.last_read_counts);
   if (!may_get_more && customer.copy_of_counts.first != Epoch{} && surely_leads)
     order.set_copy(customer.copy_of_counts.second);
+  if (!may_get_more && customer.record.unkept_counts_from != Epoch{} && surely_leads) {
+    order.set_unkept(customer.record.unkept_counts);
+    // An era begins when etcd has lost writes.
+    order.set_unkept_from_term(
+        raw(std::max(customer.record.unkept_counts_from, cell.era.first_epoch_of(customer.id))));
+  }
   send_to(cell, gate, order);
+}
+
+// Readings can overtake each other.
+std::string higher_of(const std::string& stored, const std::string& read) {
+  proto::Counts counts;
+  proto::Counts other;
+  if (stored.empty() || !counts.ParseFromString(stored) || !other.ParseFromString(read)) return read;
+  node::raise(counts, other);
+  return counts.SerializeAsString();
 }
 
 void forget(Cell& cell, const Customer& customer, const Link& former_gate, uint32_t below) {
@@ -55,10 +71,16 @@ const Link* counting_gate(const Customer& customer) {
   return counts ? link : nullptr;
 }
 
-bool note_read_counts(Customer& customer, const std::string& node, const std::string& counts) {
+bool note_read_counts(Cell& cell, Customer& customer, const std::string& node, const std::string& counts,
+                      bool is_unkept) {
   if (customer.deleted || customer.running() == nullptr || customer.running()->gate.node != node)
     return false;
   customer.last_read_counts = counts;
+  std::string& stored = customer.record.unkept_counts;
+  if (is_unkept || !stored.empty()) {
+    stored = is_unkept ? higher_of(stored, counts) : "";
+    cell.save(customer);
+  }
   return true;
 }
 

@@ -123,7 +123,8 @@ int64_t Customer::footprint() const {
   for (const auto& [name, link] : links) {
     if (!link.replica) continue;
     bytes = std::max(bytes, static_cast<int64_t>(link.replica->memory_bytes()));
-    routes = std::max(routes, static_cast<int64_t>(link.replica->routes()));
+    const uint64_t all = link.replica->routes();
+    routes = std::max(routes, static_cast<int64_t>(all - std::min(all, link.replica->repeated_routes())));
   }
   return bytes + std::max<int64_t>(config().expected_routes - routes, 0) * kBytesPerRoute;
 }

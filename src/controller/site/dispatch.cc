@@ -1,7 +1,9 @@
 #include "controller/site/dispatch.h"
 
 #include "bgp/peer_config.h"
+#include "config/admission_digest.h"
 #include "config/asbrs.h"
+#include "config/bfd_timers.h"
 #include "config/internet.h"
 #include "config/shared.h"
 #include "controller/site/border_pairs.h"
@@ -13,6 +15,9 @@ namespace {
 
 // Lead and urgent terms queue behind this much at most.
 constexpr size_t kMaxBacklogBytes = 1 << 20;
+
+// By then a standby that hears no controller is being replaced, if any other node will do.
+constexpr Duration kWaitForStandby = 3s;
 
 Revision reported_revision(const Link& link) {
   if (link.released) return {};
@@ -121,6 +126,22 @@ class Dispatcher {
     return orders;
   }
 
+  // A standby that admits other frames than its gate waits for longer than BFD does before it takes over. So
+  // it gets such a change first. Changes that follow each other closely do not keep the other members
+  // waiting.
+  bool awaits_standby(const Process& process, const Link& link, Orders orders) {
+    const std::optional<Process>& standby = term_.members.standby;
+    if (!link.orders || !standby || process == *standby || term_.find(customer_.active) != &term_.members)
+      return false;
+    orders.revision = link.orders->revision;
+    const Node* node = cell_.fleet.running(*standby);
+    const Link* standbys = customer_.link(*standby);
+    if (orders != link.orders || !node || !standbys || reported_revision(*standbys) > orders.revision)
+      return false;
+    return cell_.now() < std::min(customer_.revised_at, node->heard_at) + kWaitForStandby &&
+           config::bfd_silence(router()) != Duration::max() && link.admission != admission();
+  }
+
   void assign(const Process& process) {
     const Node* node = reachable(process);
     if (!node) return;
@@ -129,11 +150,18 @@ class Dispatcher {
     if (link.orders == orders) return;
     // Until a host confirms a Release, we could not tell its reports of the old copy from those of a new one.
     if (link.released && node->record.role == Role::host) return;
+    if (awaits_standby(process, link, orders)) {
+      complete_ = false;
+      return;
+    }
 
     proto::FromController message;
     proto::Assign& assign = *message.mutable_assign();
     assign.set_customer(raw(customer_.id));
-    if (reported_revision(link) != orders.revision) add_config(assign);
+    if (reported_revision(link) != orders.revision) {
+      add_config(assign);
+      link.admission = admission();
+    }
     to_proto(term_, *assign.mutable_term());
     assign.set_short_hold_s(orders.short_hold_s);
     assign.set_mac_sequence_floor(raw(orders.mac_sequence_floor));
@@ -207,15 +235,24 @@ class Dispatcher {
     assign.set_revision(raw(customer_.committed.revision));
   }
 
+  const config::Router& router() {
+    if (router_) return *router_;
+    const Customer::Committed& committed = customer_.committed;
+    router_ = config::router_of(customer_.id, committed.revision, *committed.site, committed.stored->config);
+    // Only a border needs its peers, and their passwords.
+    if (router_->site.borders && !router_->border()) config::keep_only_asbrs(*router_->site.borders);
+    return *router_;
+  }
+
+  uint64_t admission() {
+    if (admission_ == 0) admission_ = config::admission_digest(router());
+    return admission_;
+  }
+
   void add_config(proto::Assign& assign) {
     if (config_.empty()) {
-      const Customer::Committed& committed = customer_.committed;
-      config::Router router =
-          config::router_of(customer_.id, committed.revision, *committed.site, committed.stored->config);
-      // Only a border needs its peers, and their passwords.
-      if (router.site.borders && !router.border()) config::keep_only_asbrs(*router.site.borders);
       TaggedSaver out(config_);
-      out(router);
+      out(router());
       config_format_ = out.needed();
     }
     assign.set_config(config_.data(), config_.size());
@@ -239,6 +276,8 @@ class Dispatcher {
   const Term& term_;
   const Process* serving_ = nullptr;
   std::vector<const Process*> learners_;
+  std::optional<config::Router> router_;
+  uint64_t admission_ = 0;
   Buffer config_;
   Format config_format_{};
   bool complete_ = true;

@@ -1,7 +1,7 @@
 #pragma once
 
 // Divides the memory of a machine, or of a cgroup, between the hosts that run in it. Only the leader can, as
-// a host does not know which others there are. See journal/bug-each-host-claims-the-machines-memory.md.
+// a host does not know which others there are. See journal/bugs/each-host-claims-the-machines-memory.md.
 //
 // A host with `memory_mb` keeps that, and the others have equal parts of the rest. A host that is down keeps
 // its part, since it will come back.

@@ -29,8 +29,9 @@ struct Link {
   Time progress_at{};          // of the replica
   uint64_t bytes_counted = 0;  // of its copy, in the totals
   std::optional<Orders> orders;
-  Time term_sent_at{};    // of `orders`, in listening time
-  bool released = false;  // so its reports describe something that it is throwing away
+  uint64_t admission = 0;  // of the config that it was last sent, if any; see config/admission_digest.h
+  Time term_sent_at{};     // of `orders`, in listening time
+  bool released = false;   // so its reports describe something that it is throwing away
   Epoch released_below{};
 };
 

@@ -42,6 +42,7 @@ class Intake {
   }
 
   void take(const Replica& report) {
+    if (cell_.is_blank() && report.has_border()) note_border(CustomerId{report.customer()}, report.border());
     Customer* customer = admit(report.customer(), report.state() == Replica::STATE_DROPPED);
     if (!customer) return;
     cell_.unsettle(*customer);
@@ -135,6 +136,7 @@ class Intake {
     if (link.replica && is_entitled(*customer)) {
       link.replica->set_packets_per_s(figures.packets_per_s());
       link.replica->set_routes(figures.routes());
+      link.replica->set_repeated_routes(figures.repeated_routes());
       link.replica->set_memory_bytes(figures.memory_bytes());
       link.replica->set_cpu_us_per_s(figures.cpu_us_per_s());
     }
@@ -150,6 +152,20 @@ class Intake {
   }
 
  private:
+  // One that has been made anew has the higher id.
+  void note_border(CustomerId id, const Replica::Border& border) {
+    MacAddress mac;
+    if (id > kMaxCustomerId || border.mac().size() != mac.octets.size()) return;
+    std::ranges::copy(border.mac(), mac.octets.begin());
+    for (size_t index = 0; index < config::kMostPairs * config::kBorderIds.size(); ++index) {
+      if (config::Borders::name_at(index) != border.name() || cell_.reported_borders[index].id > id) continue;
+      cell_.reported_borders[index] = {
+          id,
+          {Ipv4Address{border.address()}, mac, config::RouteDistinguisher{border.rd()},
+           config::Label{border.label()}}};
+    }
+  }
+
   // The customer, if it exists and the node still holds it.
   Customer* admit(uint32_t number, bool dropped) {
     const CustomerId id{number};
@@ -193,6 +209,7 @@ class Intake {
   static void forget_figures(Replica& report) {
     report.clear_memory_bytes();
     report.clear_routes();
+    report.clear_repeated_routes();
   }
 
   Link& link_of(Customer& customer) {
@@ -307,6 +324,10 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
     for (const Gate& gate : report.gates()) {
       intake.take(gate);
       if (const Customer* customer = cell.find(CustomerId{gate.customer()})) relay_counters(cell, *customer);
+    }
+    for (const proto::GatePause& pause : report.pauses()) {
+      cell.pauses.add({CustomerId{pause.customer()}, pause.for_us() * 1us,
+                       cell.now() - std::min<Duration>(pause.ended_ms_ago() * 1ms, 24h)});
     }
     for (const proto::Vtep::MacMoves& moves : report.vtep().mac_moves()) {
       if (Customer* customer = cell.find(CustomerId{moves.customer()}))

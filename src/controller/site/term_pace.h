@@ -5,7 +5,10 @@
 // Each term costs its gate and a new standby about as much as a few thousand packets, and their work on it
 // goes first. A drain that went as fast as it could would take a whole core. So a node has only so many
 // planned terms starting at once: one more for each that starts, and a single one while it says that its
-// packets wait. See journal/bug-drain-of-a-gate-overloads-the-others.md.
+// packets wait.
+//
+// A term that changes only hosts costs the gate far less, and yet waits as long in its queues. Those have a
+// lane of their own, with short turns. See journal/bugs/drain-of-a-gate-overloads-the-others.md.
 
 #include "controller/site/customer.h"
 
@@ -34,7 +37,8 @@ class TermPace {
   static size_t room_in(Lane& lane, const Node* node);
   static void call_next(Lane& lane, const Node* node, std::set<CustomerId>& to_plan);
 
-  std::map<std::string, Lane> lanes_;  // by I/O node, while it has any terms to start
+  // By I/O node, while it has any terms to start, and by whether they change only hosts.
+  std::map<std::pair<std::string, bool>, Lane> lanes_;
 };
 
 }  // namespace perch::controller

@@ -67,8 +67,15 @@ struct TermRecord {
   bool had_router = false;      // a session with one, which a sandbox that starts from config would not know
   bool gave_up_shadow = false;  // unused; release 0.2.1 stored it
 
+  // The highest reading that the gate's standby may lack, as a serialized proto::Counts; see
+  // site/counter_relay.h. A leader of 0.2.1 drops it, and with it the first term for which it can be relied
+  // on.
+  std::string unkept_counts;
+  Epoch unkept_counts_from{};
+
   [[nodiscard]] Format since(const void* field) const {
-    return field == &gave_up_shadow ? kTenantFormat : Format{};
+    return field == &gave_up_shadow || field == &unkept_counts || field == &unkept_counts_from ? kTenantFormat
+                                                                                               : Format{};
   }
 };
 

@@ -8,7 +8,7 @@
 // be removed after a later look, so controllers that act at once, or late, need no lock.
 //
 // etcd lists a learner as a voter once its URL has been changed, though Raft still gives it no vote (etcd
-// issue 21694). So the new URL says whether the member was known to vote. See journal/bug-ghost-voter.md.
+// issue 21694). So the new URL says whether the member was known to vote. See journal/bugs/ghost-voter.md.
 
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/standing.h"

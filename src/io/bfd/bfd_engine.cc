@@ -3,6 +3,7 @@
 #include "io/bfd/dead_next_hops.h"
 #include "io/datapath/neighbour_proxy.h"
 #include "io/tables/table_message.h"
+#include "io/underlay/reachability.h"
 #include "ownership/timing.h"
 #include "wire/udp.h"
 
@@ -82,15 +83,22 @@ const Circuit* write_frame(ShortFrame& out, const Customer& customer, const BfdS
 // From then on the thread counts as late.
 Time kernel_replies_from(const BfdSession& session) { return session.sent_at + session.interval() * 5 / 4; }
 
+Duration peers_interval(const BfdSession& session) {
+  return std::max(session.heard.desired_tx_us, session.entry.said.required_rx_us) * 1us;
+}
+
+Ipv4Address switch_of(const BfdSession& session) {
+  return session.via == Ipv4Address{} && session.entry.hop ? session.entry.hop->port.via : session.via;
+}
+
 // The kernel has no timer, so its packet waits for the peer's. That must leave the peer some time to spare.
 void leave_to_kernel(Customer& customer, const BfdSession& session, const wire::Frame& frame,
                      MacAddress sender) {
   const fib::BfdEntry& entry = session.entry;
   const Duration interval = session.interval();
-  const Duration peers_interval = std::max(session.heard.desired_tx_us, entry.said.required_rx_us) * 1us;
   const bool may_reply = entry.hop && entry.hop->port == frame.port && entry.hop->to == sender &&
                          wire::wants_periodic_packets(entry.said, session.heard) &&
-                         interval * 3 / 2 + peers_interval <= entry.said.multiplier * interval;
+                         interval * 3 / 2 + peers_interval(session) <= entry.said.multiplier * interval;
   ShortFrame out;
   const Circuit* circuit = may_reply ? write_frame(out, customer, session, entry.said) : nullptr;
   const Endpoint* its_switch = circuit != nullptr && circuit->framing == config::Framing::plain
@@ -421,10 +429,23 @@ Time BfdEngine::detect(Round& round, BfdSession& session) {
   // A gate that nobody vouches for may be the one that is cut off, or have been replaced.
   if (!round.may_send && !round.reaches_owner) session.heard_at = now - stalled_;
   const Time expires_at = session.overdue_at() + session.entry.grace + stalled_;
-  if (now < expires_at) return std::max(expires_at, now + 1ms);
   // Its packet may be in the socket, but none is read that has waited for longer.
-  if (!round.read_until) round.read_until = std::max(network_.control_drained_at(), now - ownership::kExpiry);
-  if (*round.read_until < expires_at) return now + 1ms;
+  const auto has_read_up_to = [&](Time time) {
+    if (!round.read_until)
+      round.read_until = std::max(network_.control_drained_at(), now - ownership::kExpiry);
+    return *round.read_until >= time;
+  };
+  // The switch sends all of a session's packets by one link, which may be dead.
+  const Time late_at = session.heard_at + peers_interval(session) * 5 / 4 + stalled_;
+  if (session.missed_after != session.heard_at && now < expires_at) {
+    if (now < late_at || !has_read_up_to(late_at))
+      return std::max(std::min(expires_at, fabric_.next_beat(std::max(late_at, now + 1ms))), now + 1ms);
+    session.missed_after = session.heard_at;
+    paths_.update(switch_of(session), [now](SwitchPath& path) { path.sweep(now); });
+  }
+  if (now < expires_at) return std::max(expires_at, now + 1ms);
+  const SwitchPath* path = paths_.find(switch_of(session));
+  if (!has_read_up_to(expires_at) || (path != nullptr && path->is_comparing_links())) return now + 1ms;
   end(now, round.customer, session, Ending::timed_out);
   return kNever;
 }

@@ -12,12 +12,14 @@
 
 namespace perch::io {
 
+class Reachability;
+
 class BfdEngine {
  public:
   // A customer is woken on `agenda` if follow() or its table should look at it again.
-  BfdEngine(node::Fabric& fabric, runtime::Network& network, Egress& egress, node::Agenda& agenda,
-            uint64_t seed)
-      : fabric_(fabric), network_(network), egress_(egress), agenda_(agenda), random_{seed} {}
+  BfdEngine(node::Fabric& fabric, runtime::Network& network, Egress& egress, Reachability& paths,
+            node::Agenda& agenda, uint64_t seed)
+      : fabric_(fabric), network_(network), egress_(egress), paths_(paths), agenda_(agenda), random_{seed} {}
 
   // These are from an owner that may write the customer's table in that epoch.
   void on_offer(Customer& customer, Epoch epoch, const fib::Offer& offer);
@@ -58,6 +60,7 @@ class BfdEngine {
   node::Fabric& fabric_;
   runtime::Network& network_;
   Egress& egress_;
+  Reachability& paths_;
   node::Agenda& agenda_;
   Random random_;
   // An entry counts only if it is the customer's `poll_at`.

@@ -20,6 +20,7 @@ struct BfdSession {
   Ipv4Address via;               // the switch that the peer has moved to, until the entry says so too
   Time heard_at{};               // by the engine's clock, which stands still in a stall
   Duration stalled_when_read{};  // how far that clock was behind at the last look at the kernel's record
+  Time missed_after{};           // `heard_at`, when a packet was last late
   Time sent_at{};
   Time send_at{};  // its next packet, or the next report of its end
   Time ended_at{};

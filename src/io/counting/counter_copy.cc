@@ -64,6 +64,7 @@ bool KeptCopy::on_part(Time now, Epoch term, proto::CountsCopy& part) {
   if (part.is_whole()) rows_ = std::exchange(whole_, {});
   rest_.Swap(part.mutable_rest());
   term_ = term;
+  if (rest_.is_binding()) last_bound_term_ = term;
   came_at_ = now;
   return true;
 }

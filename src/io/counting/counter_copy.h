@@ -9,6 +9,9 @@
 // 2. For kBoundFor after it has sent a binding round, a gate shows only figures that have been acknowledged.
 //    After that it shows others only while its owner answers it, and so has not turned to another gate.
 // 3. A copy ceases to be binding kBindsFor after its last round came, unless a successor has begun by then.
+// 4. Once it has sent any binding round in a term, a gate shows other figures only to a leader that stores
+// them
+//    first. So a copy that has ever been binding is so again, together with what that leader has stored.
 
 #include <absl/functional/function_ref.h>
 
@@ -36,6 +39,8 @@ class CopySender {
 
   [[nodiscard]] bool is_acknowledged(uint32_t round) const { return acknowledged_ >= round; }
   [[nodiscard]] bool may_show(Time now, uint32_t round, bool is_owner_heard) const;
+  // Only a leader that stores them may be shown that round's figures.
+  [[nodiscard]] bool is_unkept(uint32_t round) const { return bound_until_ && !is_acknowledged(round); }
 
  private:
   struct Sums {
@@ -59,6 +64,7 @@ class KeptCopy {
   bool on_part(Time now, Epoch term, proto::CountsCopy& part);
 
   [[nodiscard]] bool empty() const { return term_ == Epoch{}; }
+  [[nodiscard]] bool has_been_binding() const { return term_ == last_bound_term_; }
   [[nodiscard]] Time came_at() const { return came_at_; }
   [[nodiscard]] proto::Counts counts(Time successor_began_at) const;
 
@@ -66,6 +72,7 @@ class KeptCopy {
   using Rows = absl::flat_hash_map<uint64_t, std::string>;
 
   Epoch term_{};
+  Epoch last_bound_term_{};
   Rows rows_;
   proto::Counts rest_;
   Time came_at_{};

@@ -73,7 +73,7 @@ uint32_t CounterKeeper::copy(Time now, Held& held) {
   const Epoch term = customer.counter_transfer.counted_term().value_or(Epoch{});
   if (std::exchange(held.term, term) != term) {
     held.sender = {};
-    held.turns_round = 0;
+    held.turns_round = held.shown_round = 0;
   }
   if (term == Epoch{}) return 0;
   collect_counts(customer);
@@ -112,17 +112,17 @@ bool CounterKeeper::take_reading(Time now, CustomerId id, proto::Counts& counts,
 
 void CounterKeeper::scrape(Time now, const proto::ScrapeCounters& request,
                            const std::set<CustomerId>& customers) {
-  Reading reading{.until = now + kBoundFor};
+  Reading reading{.until = now + kBoundFor, .leader_stores_unkept = request.stores_unkept()};
   reading.message = node::counter_page(request, customers, [&](CustomerId id, auto& entry) -> size_t {
     return take_reading(now, id, *entry.mutable_counts(), reading) ? entry.counts().circuits().size() : 0;
   });
   if (!answer(now, reading)) readings_.push_back(std::move(reading));
 }
 
-void CounterKeeper::read(Time now, uint64_t query, CustomerId customer) {
-  Reading reading{.until = now + kBoundFor};
-  reading.message.mutable_answer()->set_id(query);
-  if (proto::Counts counts; take_reading(now, customer, counts, reading))
+void CounterKeeper::read(Time now, const proto::Query& query) {
+  Reading reading{.until = now + kBoundFor, .leader_stores_unkept = query.stores_unkept()};
+  reading.message.mutable_answer()->set_id(query.id());
+  if (proto::Counts counts; take_reading(now, CustomerId{query.customer()}, counts, reading))
     reading.message.mutable_answer()->set_counts(counts.SerializeAsString());
   if (!answer(now, reading)) readings_.push_back(std::move(reading));
 }
@@ -140,12 +140,23 @@ bool CounterKeeper::answer(Time now, Reading& reading) {
       const bool is_owner_heard =
           customer->steering == ownership::Steering::Kind::open &&
           fabric_.liveness(customer->target.link->incarnation()) < ownership::Liveness::down;
-      if (found->second.sender.may_show(now, round, is_owner_heard)) continue;
-      if (now < reading.until) return false;
+      const CopySender& sender = found->second.sender;
+      if (sender.may_show(now, round, is_owner_heard) &&
+          (reading.leader_stores_unkept || !sender.is_unkept(round)))
+        continue;
+      // To wait once the standby's lease is over would hold up every page of a scrape.
+      if (now < reading.until && !sender.may_show(now, round, /*is_owner_heard=*/true)) return false;
       left_out.insert(raw(id));
     }
   }
   proto::Answer& answer = *reading.message.mutable_answer();
+  for (const auto& [id, term, round] : reading.awaited) {
+    if (left_out.contains(raw(id))) continue;
+    Held& held = held_.at(id);
+    if (term == held.term) held.shown_round = std::max(held.shown_round, round);
+    // Otherwise the leader forgets what it has stored.
+    if (held.sender.is_unkept(held.shown_round)) answer.add_unkept(raw(id));
+  }
   if (proto::CounterPageOutline page; !left_out.empty() && answer.has_counter_page()) {
     page.ParseFromString(answer.counter_page());
     auto& entries = *page.mutable_customers();

@@ -29,7 +29,7 @@ class CounterKeeper {
   void on_record(Time now, const node::Bundle& bundle, const wire::Record& record);
 
   void scrape(Time now, const proto::ScrapeCounters& request, const std::set<CustomerId>& customers);
-  void read(Time now, uint64_t query, CustomerId customer);
+  void read(Time now, const proto::Query& query);
 
   void on_new_leader() { deleted_told_ = 0; }
   Time poll(Time now, uint64_t unix_ms, bool has_leader);
@@ -42,6 +42,7 @@ class CounterKeeper {
     Epoch term{};                                                // of `sender`
     CopySender sender;
     uint32_t turns_round = 0;  // of its last turn
+    uint32_t shown_round = 0;  // the highest
     Time passed_on{};          // when the copy had come that the leader was last sent
     bool is_deleted = false;
     bool is_last_gate = false;
@@ -56,6 +57,7 @@ class CounterKeeper {
     proto::FromNode message;
     std::vector<Row> awaited;
     Time until{};
+    bool leader_stores_unkept = false;
   };
   struct Deleted {
     proto::KeptCounts counts;

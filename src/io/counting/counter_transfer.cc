@@ -100,7 +100,11 @@ void CounterTransfer::give_up(const proto::EarlierCounts& order) {
 
   std::vector<proto::Counts> pieces(order.counts().begin(), order.counts().end());
   for (proto::Counts& final : pieces) final.set_is_binding(true);
-  if (!copy_.empty()) pieces.push_back(copy_.counts(began_at_));
+  if (!copy_.empty()) {
+    proto::Counts& copy = pieces.emplace_back(copy_.counts(began_at_));
+    if (order.has_unkept() && copy_.has_been_binding() && copy.last_term() >= order.unkept_from_term())
+      copy.set_is_binding(true);
+  }
   if (auto copy = parsed(order.has_copy(), order.copy())) pieces.push_back(*std::move(copy));
   std::ranges::stable_sort(pieces, std::greater{}, [](const proto::Counts& each) {
     return std::tuple(each.last_term(), !each.has_lacks_term(), each.forwarded_packets());
@@ -123,6 +127,7 @@ void CounterTransfer::give_up(const proto::EarlierCounts& order) {
   lacks_term_.reset();
   copy_ = {};
   if (!base) return;
+  if (const auto unkept = parsed(!order.unkept().empty(), order.unkept())) node::raise(*base, *unkept);
   counters_.add(*base, last_term_unix_ms_);
   counters_.note_gap(last_term_unix_ms_);
 }

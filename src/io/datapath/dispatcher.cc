@@ -19,22 +19,10 @@ constexpr size_t kMaxHeldBytesEach = 32 << 20;
 constexpr size_t kMaxBytesBehindWindow = kMaxHeldBytesEach / 8 * 3;  // so that can_hold()
 constexpr size_t kMaxPuntedBytesEach = kMaxHeldBytesEach / 2;
 constexpr size_t kModestBytes = 256 << 10;
-constexpr int kBlocksInRound = 32;
+constexpr size_t kMoreBytesInRound = 512 << 10;
 constexpr Duration kLongestHold = 1s;
-constexpr Duration kLongestBurst = kLongestHold / 2;
-
-// While the gate is overloaded.
-// To queue a frame costs more than to forward it. In a spell without end every customer's would be queued,
-// and the gate would never catch up.
-constexpr Duration kLongestSpell = 20ms;
-// Nor might it once its busiest customer's are, as that lasts until the backlog is empty. So a gate first
-// tries to catch up in the order of arrival.
-constexpr Duration kLongestSharedWait = 100ms;
-constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
-constexpr uint64_t kLongestSurplus = uint64_t{kFramesInSpell} * kRoundsPerHeavyTurn;
-constexpr size_t kLightBytes = 64 << 10;
-constexpr Duration kShedAfter = 200ms;
-constexpr Duration kReleaseSlice = 50us;
+constexpr Duration kShortWait = 20ms;
+constexpr uint32_t kFewFrames = 32;  // in a spell
 
 // A driver hands on the frames of one poll together, of which there can be 64.
 constexpr Duration kFromHookToSocket = 100us;
@@ -75,11 +63,6 @@ bool may_wait_for_beat(Time now, Customer& customer, const wire::Frame& frame) {
   return !is_first_change && bytes < Dispatcher::kBulkBytes && now >= customer.bulk_at + kAcksAwaitedFor;
 }
 
-void watch_backlog(Time now, Customer& customer) {
-  customer.backlog_seen_at = now;
-  customer.backlog_seen_bytes = customer.backlog.bytes();
-}
-
 bool has_way(const Customer& customer) {
   return customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
 }
@@ -97,10 +80,13 @@ bool awaits_lease(const Customer& customer) {
 
 bool is_taking_over(const Customer* customer) { return customer->vrf && customer->vrf->is_taking_over(); }
 
-// An owner that is recovering would drop packets for which the table still has the old route.
-bool must_go_by_table(const Customer& customer) {
-  return (customer.has_recovering_owner || customer.awaits_announcements) && !customer.is_left_to_owner &&
-         customer.vrf && customer.vrf->is_usable();
+// An owner that is recovering would drop packets for which the table still has the old route. A new gate's
+// table may lack the last change for a moment, and would then overtake what had gone to the owner.
+bool must_go_by_table(Time now, const Customer& customer) {
+  if (customer.is_left_to_owner || !customer.vrf) return false;
+  if (customer.vrf->is_usable()) return customer.has_recovering_owner || customer.awaits_announcements;
+  return customer.steering == Kind::open && customer.vrf->has_table() &&
+         now < customer.inherited_at + Merge::kAnnouncedWithin;
 }
 
 bool will_owner_answer(const node::Fabric& fabric, const Customer& customer) {
@@ -117,20 +103,19 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 
 [[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, const Circuit& circuit, Plane plane,
                                         const wire::Frame& frame) {
+  if (plane == Plane::data && !fair_rate_.take(customer.use)) return drop(Drop::overload);
   if (customer.goes_by_table == customer.is_left_to_owner && customer.vrf) choose_path(now, customer);
   if (customer.goes_by_table) {
     if (plane == Plane::control) return punt(now, customer, plane, frame);
     if (!customer.may_use_kernel) [[unlikely]]
       review(customer);
-    const bool must_wait = (has_had_its_share(customer) && is_far_behind_) || !customer.backlog.empty();
-    return must_wait ? hold(now, customer, frame) : tables_.add(customer, circuit, frame);
+    return customer.backlog.empty() ? tables_.add(customer, circuit, frame) : hold(now, customer, frame);
   }
   if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
   const bool must_wait = customer.steering == Kind::hold ||
-                         (plane == Plane::data &&
-                          (!customer.backlog.empty() || !takes_data(now, customer) ||
-                           must_go_by_table(customer) || (is_far_behind_ && has_had_its_share(customer))));
+                         (plane == Plane::data && (!customer.backlog.empty() || !takes_data(now, customer) ||
+                                                   must_go_by_table(now, customer)));
   must_wait ? hold(now, customer, frame) : pass_on(now, customer, plane, frame);
 }
 
@@ -149,8 +134,8 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 }
 
 void Dispatcher::withhold(Time now, Customer& customer, const wire::Frame& frame) {
-  has_had_its_share(customer);
   review(customer);
+  if (!fair_rate_.take(customer.use)) return drop(Drop::overload);
   const size_t before = customer.merge->bytes();
   if (before + customer.backlog.bytes() >= kMaxHeldBytesEach || held_bytes_ >= kMaxHeldBytes)
     return drop(Drop::hold_overflow);
@@ -158,12 +143,10 @@ void Dispatcher::withhold(Time now, Customer& customer, const wire::Frame& frame
   held_bytes_ += customer.merge->bytes() - before;
 }
 
-void Dispatcher::let_go(Time now, Customer& customer, Backlog frames) {
+void Dispatcher::let_go(Customer& customer, Backlog frames) {
   if (frames.empty()) return;
   if (customer.backlog.empty()) waiting_.push_back(&customer);
   customer.backlog.append(std::move(frames));
-  customer.shed_from = SIZE_MAX;
-  watch_backlog(now, customer);
 }
 
 void Dispatcher::cancel_review(Customer& customer) {
@@ -182,8 +165,9 @@ Time Dispatcher::drained_at() {
 void Dispatcher::finish_reviews(Time now) {
   drained_at_.reset();
   std::erase_if(in_review_, [&](Customer* customer) {
-    const bool is_too_busy = (load_.is_overloaded || (load_.is_behind && customer->spell == spell_)) &&
-                             customer->passed_in_spell > kFramesInSpell;
+    const bool is_too_busy =
+        (load_.is_overloaded || (load_.is_behind && fair_rate_.is_of_this_spell(customer->use))) &&
+        customer->use.passed_in_spell > kFewFrames;
     if (load_.is_behind && !load_.is_overloaded && !is_too_busy) return false;
     const bool is_wanted_here = customer->capture || customer->bypass || customer->merge ||
                                 now < customer->sampled_until ||
@@ -264,18 +248,13 @@ void Dispatcher::release_punted(Time now) {
 
 // The owner may have given this gate up during a stall of the gate's, and would then lose what it is sent.
 bool Dispatcher::takes_data(Time now, const Customer& customer) {
-  excuse_stall(now);
+  note_stall(now);
   const node::Link& link = *customer.target.link;
   if (customer.is_owner_in_doubt || link.is_congested()) return false;
   if (now >= woke_at_ + kLongestHold || customer.steering != Kind::open) return true;
   const Time lately = std::min(woke_at_ - 1ns, now - fabric_.stretched(ownership::kDoubtAfter));
   return fabric_.has_answered(link.incarnation(), lately) ||
          !fabric_.has_answered(link.incarnation(), Time{});
-}
-
-bool Dispatcher::has_had_its_share(Customer& customer) const {
-  if (std::exchange(customer.spell, spell_) != spell_) customer.passed_in_spell = 0;
-  return ++customer.passed_in_spell > kFramesInSpell;
 }
 
 void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
@@ -318,38 +297,21 @@ void Dispatcher::send(const Customer& customer, const wire::Frame& frame, bool i
 }
 
 [[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
-  excuse_stall(now);
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold && !customer.goes_by_table;
-  customer.offered = std::clamp(customer.offered, allowance(), allowance() + kLongestSurplus) + 1;
   size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
   if (!is_handover && customer.attachment.acl_cost() != 0) limit = std::min(limit, kMaxBytesBehindWindow);
-  if (!load_.is_overloaded || before == 0 || is_handover) {
-    customer.shed_from = SIZE_MAX;
-    watch_backlog(now, customer);
-  } else if (now - customer.backlog_seen_at > fabric_.stretched(kShedAfter)) {
-    const bool is_old = now - customer.backlog.since() > kLongestBurst;
-    if (before >= limit / 8 * 7 || (is_old && before > customer.backlog_seen_bytes))
-      customer.shed_from = std::min(customer.shed_from, before);
-    watch_backlog(now, customer);
-  }
-  if (before >= std::max(customer.shed_from, customer.goes_by_table ? 0 : kModestBytes))
-    return drop(Drop::overload);
   if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
     return drop(Drop::hold_overflow);
   if (before == 0) waiting_.push_back(&customer);
   customer.backlog.push(now, frame);
   held_bytes_ += customer.backlog.bytes() - before;
+  newly_held_bytes_ += customer.backlog.bytes() - before;
 }
 
-// A backlog that has grown while the gate did not run says nothing of what the gate can carry.
-void Dispatcher::excuse_stall(Time now) {
-  const Duration stall = now - std::exchange(ran_at_, now) - fabric_.stretched(kLongestSpell);
-  if (stall <= Duration{}) return;
-  woke_at_ = now;
-  for (Customer* customer : waiting_)
-    customer->backlog_seen_at = std::min(customer->backlog_seen_at + stall, now);
+void Dispatcher::note_stall(Time now) {
+  if (now - std::exchange(ran_at_, now) > fabric_.stretched(kShortWait)) woke_at_ = now;
 }
 
 bool Dispatcher::can_hold(const Customer& customer) const {
@@ -359,77 +321,55 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
   const Duration wait = load_.is_behind ? now - network_.drained_at(runtime::Socket::outside) : Duration{};
-  is_far_behind_ = load_.is_overloaded && wait > (has_been_far_behind_ ? kLongestSpell : kLongestSharedWait);
-  has_been_far_behind_ = load_.is_overloaded && (has_been_far_behind_ || is_far_behind_);
-  has_been_late_ |= wait > fabric_.stretched(kLongestSpell);
-  excuse_stall(now);
+  const Duration short_wait = fabric_.stretched(kShortWait);
+  has_been_late_ |= wait > short_wait;
+  note_stall(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
   release_punted(now);
   const Time release_at = release(now);
   egress_.flush();
   finish_reviews(now);
-  // A frame that goes by its host costs more than one that is queued, so such a spell may last.
-  const auto goes_by_table = [](const Customer* customer) { return customer->goes_by_table; };
-  if (!load_.is_behind ||
-      (now >= spell_began_at_ + kLongestSpell && std::ranges::any_of(waiting_, goes_by_table))) {
-    ++spell_;
-    spell_began_at_ = now;
-  }
+  fair_rate_.on_round(now, wait, short_wait, load_.is_overloaded,
+                      [this] { return network_.overflows(runtime::Socket::outside); });
   const Time review_at = std::ranges::any_of(in_review_, is_taking_over) ? now + kFromHookToSocket : kNever;
   return std::min({release_at, review_at, punting_.empty() ? kNever : now + kLongestHold});
 }
 
-uint64_t Dispatcher::allowance() const { return rounds_behind_ * kFramesInSpell; }
-
-// A long backlog alone proves nothing: a hold or a stall leaves one too, and with fewer turns it would grow.
-bool Dispatcher::is_heavy(const Customer& customer) const {
-  return customer.backlog.bytes() > kLightBytes && customer.offered > allowance();
-}
-
+// Backlogs that may go must not grow, or frames would wait for the gate's time where the fair rate does not
+// see them. So a round takes as much from them as it has added, and then some more.
 Time Dispatcher::release(Time now) {
-  // Each round ends with a datagram to each peer, so where those are dear the rounds must not get short.
-  const Duration slice =
-      std::max(load_.is_behind ? kReleaseSlice : runtime::kPortSlice, fabric_.linger() / 6);
-  const Time until = load_.is_overloaded ? network_.now() + slice : kNever;
-  bool is_time_up = false;
-  const bool serves_heavy =
-      !load_.is_overloaded || !load_.is_behind || ++rounds_behind_ % kRoundsPerHeavyTurn == 0;
-  for (int blocks = 0; !waiting_.empty();) {
-    const int before = blocks;
+  const Time until = load_.is_overloaded ? network_.now() + runtime::kPortSlice : kNever;
+  const size_t owed = std::exchange(newly_held_bytes_, 0);
+  bool is_enough = false;
+  for (size_t bytes = 0; !waiting_.empty();) {
+    const size_t before = bytes;
     // Those who were served go to the back, so that the next opening goes to someone else.
     std::vector<Customer*> served;
     std::erase_if(waiting_, [&](Customer* customer) {
-      if (is_time_up || (is_heavy(*customer) && !serves_heavy) || !release_block(now, *customer))
-        return false;
-      is_time_up = load_.is_overloaded && network_.now() >= until;
-      ++blocks;
+      const size_t released = is_enough ? 0 : release_block(now, *customer);
+      if (released == 0) return false;
+      bytes += released;
+      is_enough = bytes > owed && load_.is_overloaded && network_.now() >= until;
       if (!customer->backlog.empty()) served.push_back(customer);
       return true;
     });
     waiting_.insert(waiting_.end(), served.begin(), served.end());
-    if (blocks == before) return now + kLongestHold;  // a bundle or a signal will come first
-    if (blocks >= kBlocksInRound || is_time_up) return now;
+    if (bytes == before) return now + kLongestHold;  // a bundle or a signal will come first
+    if (is_enough || bytes >= owed + kMoreBytesInRound) return now;
   }
   return kNever;
 }
 
-bool Dispatcher::release_block(Time now, Customer& customer) {
+// Returns its bytes, or zero if it may not go.
+size_t Dispatcher::release_block(Time now, Customer& customer) {
   if (customer.vrf) choose_path(now, customer);
   const bool useless = is_useless(now, customer, customer.backlog);
   if (!useless && !customer.goes_by_table &&
-      (!has_way(customer) || !takes_data(now, customer) || must_go_by_table(customer))) {
-    watch_backlog(now, customer);
-    return false;
-  }
+      (!has_way(customer) || !takes_data(now, customer) || must_go_by_table(now, customer)))
+    return 0;
 
   const Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.bytes();
-  has_been_late_ |= load_.is_overloaded && customer.goes_by_table && now - block.since() > kLongestSpell;
-  // A shed backlog is shortened by degrees, until its frames are in time and it has room for a handover.
-  // One that goes by its table is shortened to nothing: its queue alone may be what the gate has no time for.
-  if (customer.shed_from != SIZE_MAX && (customer.goes_by_table || now - block.since() > kLongestBurst ||
-                                         customer.shed_from > kMaxBytesBehindWindow))
-    customer.shed_from -= std::min(customer.shed_from, block.bytes() / 8 * (useless ? 7 : 4));
   Backlog kept;  // a block can be more work than a whole window
   readmit(customer, block, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
@@ -441,7 +381,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   tables_.run(now);
   held_bytes_ += kept.bytes();
   customer.backlog.put_before(std::move(kept));
-  return true;
+  return block.bytes();
 }
 
 void Dispatcher::measure(Metrics& metrics) const {

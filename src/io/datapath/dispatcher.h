@@ -20,19 +20,13 @@
 // the more so in a site of many gates. The frames then wait here, and not in the host's socket ahead of
 // heartbeats.
 //
-// An overloaded gate must read on, as its socket would drop blindly. To queue a frame here costs more than
-// to forward it, so it does that only once frames wait long in the socket. Then in each *spell*, which lasts
-// until it has read everything or for 20 ms, a customer may pass only a few frames. The rest take turns in
-// the backlogs, for the time that reading leaves. A *heavy* customer, whose backlog is long and is offered
-// more than those few frames in each round, has fewer turns. A customer whose backlog is old, and grows
-// although it has its turns, is *shed*: the backlog grows no more, so only the excess is lost.
+// No frame waits here for the gate's own time. An overloaded gate drops the data that is over the fair rate
+// (fair_rate.h), and deals with the rest as ever.
 
 #include "io/customer.h"
 #include "io/datapath/table_forwarder.h"
 
 namespace perch::io {
-
-inline constexpr uint32_t kFramesInSpell = 32;
 
 class Dispatcher final : private TableForwarder::Listener {
  public:
@@ -48,12 +42,11 @@ class Dispatcher final : private TableForwarder::Listener {
   // A shorter way, for a frame of which only the destination has been read. If it is in transit, and would go
   // by the table at once, finish_group() deals with it and sets `is_taken`. Call note_taken() then.
   void offer(Customer& customer, const wire::Frame& frame, bool& is_taken) {
-    const bool has_spent_share = customer.spell == spell_ && customer.passed_in_spell >= kFramesInSpell;
     if (customer.goes_by_table && customer.may_use_kernel && !customer.is_left_to_owner &&
-        customer.backlog.empty() && !(is_far_behind_ && has_spent_share))
+        customer.backlog.empty() && !fair_rate_.is_reached(customer.use))
       tables_.offer(customer, frame, is_taken);
   }
-  void note_taken(Customer& customer) const { has_had_its_share(customer); }
+  void note_taken(Customer& customer) { fair_rate_.note_passed(customer.use); }
   void finish_group(Time now) { tables_.run(now); }
 
   static constexpr size_t kBulkBytes = 536;  // a full segment's at least
@@ -67,7 +60,7 @@ class Dispatcher final : private TableForwarder::Listener {
 
   // A data frame waits in the customer's Merge, and later joins its backlog.
   void withhold(Time now, Customer& customer, const wire::Frame& frame);
-  void let_go(Time now, Customer& customer, Backlog frames);
+  void let_go(Customer& customer, Backlog frames);
 
   // A table that outlives its hosts is of no use to a sender that cannot resolve its gateway. So while that
   // is in force and no owner is heard, the gate answers ARP and ND. Any other frame is ignored.
@@ -84,7 +77,7 @@ class Dispatcher final : private TableForwarder::Listener {
   // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
   Time poll(Time now);
 
-  // Whether frames have waited for this node's time for longer than a spell, since that was last taken.
+  // Whether frames have waited for this node's time noticeably, since that was last taken.
   [[nodiscard]] bool has_been_late() const { return has_been_late_; }
   bool take_lateness() { return std::exchange(has_been_late_, false); }
 
@@ -104,15 +97,12 @@ class Dispatcher final : private TableForwarder::Listener {
   Time drained_at();
   void readmit(Customer& customer, const Backlog::Block& frames, auto visit);
   bool takes_data(Time now, const Customer& customer);
-  bool has_had_its_share(Customer& customer) const;
   void pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void send(const Customer& customer, const wire::Frame& frame, bool is_hurried = true);
-  void excuse_stall(Time now);
-  [[nodiscard]] uint64_t allowance() const;
-  [[nodiscard]] bool is_heavy(const Customer& customer) const;
+  void note_stall(Time now);
   Time release(Time now);
-  bool release_block(Time now, Customer& customer);
+  size_t release_block(Time now, Customer& customer);
   void drop(Drop reason) { drops_.count(reason); }
 
   node::Fabric& fabric_;
@@ -125,18 +115,15 @@ class Dispatcher final : private TableForwarder::Listener {
   std::vector<Customer*> in_review_;  // those whose path may be about to change
   std::optional<Time> drained_at_;    // as of this round, once asked
 
-  runtime::Load load_;                // as of the last round
-  bool is_far_behind_ = false;        // likewise
-  bool has_been_far_behind_ = false;  // in this overload
+  runtime::Load load_;  // as of the last round
+  FairRate fair_rate_;
   bool has_been_late_ = false;
-  uint32_t spell_ = 0;
   Time ran_at_{};
   Time woke_at_{};  // from its last stall
-  Time spell_began_at_{};
-  uint64_t rounds_behind_ = 0;
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   size_t held_bytes_ = 0;
+  size_t newly_held_bytes_ = 0;  // in this round
   Cost work_factor_ = 1;
 };
 

@@ -6,6 +6,7 @@
 #include "io/datapath/circuit_counters.h"
 #include "io/datapath/control_policer.h"
 #include "io/datapath/data_policer.h"
+#include "io/datapath/fair_rate.h"
 #include "io/datapath/known_sessions.h"
 #include "io/diagnostics/capture.h"
 #include "io/underlay/bypass_watch.h"
@@ -77,8 +78,7 @@ struct alignas(64) ForwardingState {
   bool may_use_kernel = false;     // likewise
   bool is_left_to_owner = false;   // likewise
   bool awaits_review = false;      // likewise
-  uint32_t spell = 0;              // likewise
-  uint32_t passed_in_spell = 0;
+  FairRate::Use use;
   Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
@@ -90,10 +90,6 @@ struct alignas(64) ForwardingState {
   Target target;
   uint64_t packets = 0;
   uint64_t decided_in_user_space = 0;  // by its Vrf, which counts them too; see collect_counts()
-  uint64_t offered = 0;                // to its backlog, on the scale of Dispatcher::allowance()
-  Time backlog_seen_at{};              // since then it has waited for nothing but the gate's time
-  size_t backlog_seen_bytes = 0;
-  size_t shed_from = SIZE_MAX;  // bytes of backlog
   CircuitCounters counters;
   Attachment attachment;
   DataPolicer data_policer;

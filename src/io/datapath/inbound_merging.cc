@@ -11,7 +11,8 @@ void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveA
   if (!old_gate) return;
   customer.inherited_term = ack.term;
   customer.inherited_at = now;
-  if (customer.merge) return;
+  // A gate that is being replaced for its silence would answer no question.
+  if (customer.merge || fabric_.liveness(old_gate->incarnation) >= ownership::Liveness::silent) return;
   customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
   customer.inspect_frames(now);
   merging_.push_back(&customer);
@@ -22,11 +23,11 @@ Time Inbound::merge(Time now) {
   std::erase_if(merging_, [&](Customer* customer) {
     Merge& merge = *customer->merge;
     if (merge.is_over(now) || fabric_.liveness(merge.old_gate().incarnation) >= ownership::Liveness::down) {
-      dispatcher_.let_go(now, *customer, merge.take_all());
+      dispatcher_.let_go(*customer, merge.take_all());
       customer->merge.reset();
       return true;
     }
-    dispatcher_.let_go(now, *customer, merge.take_passed());
+    dispatcher_.let_go(*customer, merge.take_passed());
     if (merge.take_question(now)) fabric_.send(merge.old_gate(), customer->id, ownership::LeaveRequest{});
     next = std::min(next, merge.next_deadline());
     return false;

@@ -2,7 +2,7 @@
 
 namespace perch::io {
 
-void Interruptions::note(Time now, const ownership::Steering& steering, bool has_table,
+void Interruptions::note(Time now, CustomerId customer, const ownership::Steering& steering, bool has_table,
                          const node::Fabric& fabric, Seen& seen) {
   using Kind = ownership::Steering::Kind;
   if (steering.kind == Kind::hold) {
@@ -11,6 +11,9 @@ void Interruptions::note(Time now, const ownership::Steering& steering, bool has
   }
   if (seen.held_since) pauses_.observe(now - *seen.held_since);
   const Seen before = std::exchange(seen, {});
+  // A node that has left holds stray frames for as long as its successor is down, which keeps nobody waiting.
+  if (before.held_since && before.owner != Incarnation{})
+    longest_pauses_.add({customer, now - *before.held_since, now});
   if (steering.kind != Kind::open) return;
   seen.owner = steering.owner->incarnation;
   seen.is_in_doubt = steering.is_owner_in_doubt;
@@ -22,6 +25,17 @@ void Interruptions::note(Time now, const ownership::Steering& steering, bool has
     until_forwarding_.observe(fabric.silence(before.owner));
   if (is_replaced) until_routing_.observe(fabric.silence(before.owner));
   seen.has_table_stepped_in = !is_replaced && (has_table || before.has_table_stepped_in);
+}
+
+void Interruptions::report(Time now, proto::Report& report) {
+  for (const auto& [customer, length, ended_at] : longest_pauses_.all()) {
+    if (now - ended_at > 24h || (ended_at < reported_at_ && !report.complete())) continue;
+    proto::GatePause& entry = *report.add_pauses();
+    entry.set_customer(raw(customer));
+    entry.set_for_us(static_cast<uint32_t>(std::min<Duration>(length, 1h) / 1us));
+    entry.set_ended_ms_ago(static_cast<uint32_t>((now - ended_at) / 1ms));
+  }
+  reported_at_ = now;
 }
 
 void Interruptions::measure(Metrics& metrics) const {

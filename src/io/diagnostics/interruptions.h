@@ -4,7 +4,9 @@
 
 #include "base/metrics.h"
 #include "node/fabric.h"
+#include "node/longest_pauses.h"
 #include "ownership/gate_fsm.h"
+#include "proto/control.pb.h"
 
 namespace perch::io {
 
@@ -19,14 +21,17 @@ class Interruptions {
   };
 
   // Call while the fabric still watches the hosts in `seen`.
-  void note(Time now, const ownership::Steering& steering, bool has_table, const node::Fabric& fabric,
-            Seen& seen);
+  void note(Time now, CustomerId customer, const ownership::Steering& steering, bool has_table,
+            const node::Fabric& fabric, Seen& seen);
 
   [[nodiscard]] uint64_t doubts() const { return doubts_; }
   void measure(Metrics& metrics) const;
+  void report(Time now, proto::Report& report);
 
  private:
   Histogram pauses_;
+  node::LongestPauses longest_pauses_;
+  Time reported_at_{};
   Histogram until_forwarding_;
   Histogram until_routing_;
   uint64_t doubts_ = 0;

@@ -59,10 +59,9 @@ const std::vector<Keys>& listed_keys() {
       {"Site",
        none,
        {"name", "number", "reflectors", "hold_s", "recovery_updates_per_s", "bmp", "forwarding", "shared",
-        "evpn"}},
-      {"Core",
-       none,
-       {"vni", "switches", "framing", "subnet", "sandbox_addresses", "gateways", "mtu", "remote_subnets"}},
+        "evpn", "own_rds"}},
+      {"Core", modelled, {"sandbox_addresses", "other_sandboxes"}},
+      {"Core", none, {"vni", "switches", "framing", "subnet", "gateways", "mtu", "remote_subnets"}},
       {"Borders", modelled, {"internet_targets", "peers"}},
       {"Borders", none, {"pairs", "addresses", "memory_mb", "client_password"}},
   };

@@ -6,6 +6,7 @@
 #include "config/asbrs.h"
 #include "config/edge_checks.h"
 #include "config/internet.h"
+#include "config/remote_pes.h"
 #include "config/schema.h"
 #include "config/subnets.h"
 #include "io/tables/key_effects.h"
@@ -97,6 +98,7 @@ class SourceFinder {
     for (const config::ExtendedCommunity target : config::imported_targets(config_)) add_target(target);
     for (const Ipv4Address asbr : config::asbrs_of(config_.site))
       add_asbr(*config::asbr_at(config_.site, asbr));
+    add_sandbox_pools();
     note_keys_of(customer_);
     note_keys_of(customer_.vpn);
     note_keys_of(config_.site);
@@ -171,6 +173,16 @@ class SourceFinder {
     }
     if (vpn.extranet_targets && std::ranges::count(*vpn.extranet_targets, target) != 0)
       sources_.push_back({scope, digest(conditions)});
+  }
+
+  // Only a route that leads into one is believed when it names its tenant.
+  void add_sandbox_pools() {
+    const auto heeds_names = [](const config::Policy& policy) {
+      return std::ranges::any_of(policy.terms, config::matches_tenants);
+    };
+    if (std::ranges::none_of(customer_.policies, heeds_names)) return;
+    for (const Prefix& pool : config::sandbox_pools(config_.site.core))
+      sources_.push_back({{Kind::vpn}, digest(pool)});
   }
 
   void add_asbr(const config::BorderPeer& asbr) {

@@ -17,6 +17,7 @@ using Stream = ReceivedTable::Stream;
 constexpr Cost kChunkCost = 1 * kMicrosecond;
 constexpr Cost kEntryCost = 200;
 constexpr Cost kSliceCost = 400 * kMicrosecond;
+constexpr Cost kShortSliceCost = 30 * kMicrosecond;  // one full chunk, or a window of small ones
 
 // So small a chunk is applied as it arrives, and so before the signal behind it that starts the next term.
 constexpr size_t kSmallChunkBytes = 200;
@@ -215,7 +216,7 @@ void TableReceiver::on_chunk(Time now, Customer& customer, fib::Chunk chunk) {
 void TableReceiver::enqueue(Customer& customer) {
   if (customer.table.is_queued || !customer.table.stream->has_next_chunk()) return;
   customer.table.is_queued = true;
-  queue_.push_back(&customer);
+  (customer.gate.epoch() == customer.table.stream->epoch ? own_queue_ : other_queue_).push_back(&customer);
 }
 
 void TableReceiver::owe_ack(Customer& customer) {
@@ -223,13 +224,11 @@ void TableReceiver::owe_ack(Customer& customer) {
   customer.table.owes_ack = true;
 }
 
-bool TableReceiver::poll(Time now) {
-  spent_at_once_ = 0;
-  // While packets wait, one chunk in a round keeps the tables going.
-  const runtime::Load load = network_.load();
-  const Cost slice = load.is_behind || load.is_overloaded ? kChunkCost : kSliceCost;
-  for (Cost spent = 0; spent < slice && !queue_.empty(); queue_.pop_front()) {
-    Customer& customer = *queue_.front();
+Cost TableReceiver::apply_in_turn(Time now, std::deque<Customer*>& queue, Cost slice) {
+  Cost spent = 0;
+  while (spent < slice && !queue.empty()) {
+    Customer& customer = *queue.front();
+    queue.pop_front();
     customer.table.is_queued = false;
     Stream& stream = *customer.table.stream;
     if (!customer.gate.accepts_table_from(stream.owner.incarnation, stream.epoch)) stream.waiting.clear();
@@ -238,6 +237,16 @@ bool TableReceiver::poll(Time now) {
     owe_ack(customer);
     enqueue(customer);
   }
+  return spent;
+}
+
+bool TableReceiver::poll(Time now) {
+  spent_at_once_ = 0;
+  // While packets wait, a chunk or so from each queue in a round keeps the tables going.
+  const runtime::Load load = network_.load();
+  const Cost slice = load.is_behind || load.is_overloaded ? kShortSliceCost : kSliceCost;
+  const Cost spent = apply_in_turn(now, own_queue_, slice);
+  apply_in_turn(now, other_queue_, std::max(slice - std::min(slice, spent), kChunkCost));
   for (Customer* customer : unacknowledged_) {
     customer->table.owes_ack = false;
     const Stream& stream = *customer->table.stream;
@@ -248,7 +257,7 @@ bool TableReceiver::poll(Time now) {
     if (stream.state == Stream::State::open) send(*customer, std::move(ack));
   }
   unacknowledged_.clear();
-  return !queue_.empty();
+  return !own_queue_.empty() || !other_queue_.empty();
 }
 
 Cost TableReceiver::apply_next(Time now, Customer& customer) {
@@ -386,7 +395,10 @@ Time TableReceiver::awaited_until(Time now, const Customer& customer) {
 }
 
 void TableReceiver::forget(Customer& customer) {
-  if (customer.table.is_queued) std::erase(queue_, &customer);
+  if (customer.table.is_queued) {
+    std::erase(own_queue_, &customer);
+    std::erase(other_queue_, &customer);
+  }
   if (customer.table.owes_ack) std::erase(unacknowledged_, &customer);
   copier_.forget(customer);
   customer.table = {};

@@ -5,7 +5,8 @@
 // the lease's business.
 //
 // Large chunks wait in a queue of their customer's, and customers take turns. So a whole table delays another
-// customer's change, or the packets that user space forwards, by one slice.
+// customer's change, or the packets that user space forwards, by one slice. An owner's segments wait for its
+// gate's table alone, so those that this node is the gate of go first.
 
 #include <deque>
 
@@ -55,6 +56,7 @@ class TableReceiver {
   void refuse(Customer& customer, const Error& cause);
   [[nodiscard]] size_t room_for(const Customer& customer) const;
   void enqueue(Customer& customer);
+  Cost apply_in_turn(Time now, std::deque<Customer*>& queue, Cost slice);
   void owe_ack(Customer& customer);
   Cost apply_next(Time now, Customer& customer);
   Result<> start(Time now, Customer& customer, fib::Chunk::Start how);
@@ -67,7 +69,8 @@ class TableReceiver {
   node::Agenda& agenda_;
   BfdEngine& bfd_;
   LastRoutesCopier copier_{fabric_};
-  std::deque<Customer*> queue_;
+  std::deque<Customer*> own_queue_;    // this node is their gate
+  std::deque<Customer*> other_queue_;  // their standby, or their next gate
   std::vector<Customer*> unacknowledged_;
   Cost spent_at_once_ = 0;            // on small chunks, in this round
   std::array<uint64_t, 3> starts_{};  // resumed, replaced and overlaid

@@ -141,6 +141,14 @@ void PathComparison::end_round(Time now, const Reachability::Turn& turn, Standby
   judge(now, turn.its_switch, standby);
 }
 
+// A probe that is on its way counts as lost. So a loss is one only if no later round has made up for it, and
+// the latest round's is none yet.
+size_t PathComparison::Standby::sound_rounds() const {
+  int64_t lost = -std::max<int64_t>(rounds.front().standby_lost, 0);
+  const auto has_loss = [&](const Round& round) { return (lost += round.standby_lost) > 0; };
+  return static_cast<size_t>(std::ranges::find_if(rounds, has_loss) - rounds.begin());
+}
+
 // The fault may have begun in any of the rounds, so each is tried for the first.
 void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
   Round sum;
@@ -158,9 +166,7 @@ void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
   }
   // Little is lost with one dead link of many, but the switch goes on sending some sessions by it.
   const SwitchPath& own = *paths_.find(its_switch);
-  const auto sound_rounds = static_cast<size_t>(
-      std::ranges::find_if(standby.rounds, [](const Round& each) { return each.standby_lost > 0; }) -
-      standby.rounds.begin());
+  const size_t sound_rounds = standby.sound_rounds();
   const bool may_win_by_links = own.ports().dead() != 0 && standby.last.value().is_clean;
   const bool has_all_links = may_win_by_links && sound_rounds >= kRoundsOfAllPorts;
   const bool may_have_all_links = may_win_by_links && sound_rounds == standby.rounds.size();

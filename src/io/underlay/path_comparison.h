@@ -58,6 +58,8 @@ class PathComparison {
   };
 
   struct Standby {
+    [[nodiscard]] size_t sound_rounds() const;  // the latest, in which it has lost nothing
+
     ownership::Process process;
     int customers = 0;
     std::optional<Answer> unread;

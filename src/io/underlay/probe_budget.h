@@ -16,6 +16,7 @@ inline constexpr int kFromGates = 20;
 inline constexpr int kFromOthers = 5;
 inline constexpr int kExtraProbes =
     7;  // for each of three: the gates, the others, and standbys that are asked
+inline constexpr int kForSweeps = 3;
 inline constexpr Duration kPaddedProbeGap = 2s;  // 36 kbit/s of jumbo frames
 // A probe that is too long for its path never reaches the router, so it takes nothing from this budget.
 inline constexpr Duration kTooLongProbeGap = kPaddedProbeGap / 2;
@@ -52,6 +53,7 @@ struct ProbeShare {
   [[nodiscard]] Duration extra_gap(int routers, bool is_for_gate) const {
     return gap(is_for_gate ? gates : io_nodes, kExtraProbes) / routers;
   }
+  [[nodiscard]] Duration sweep_gap(int routers) const { return gap(gates, kForSweeps) / routers; }
   // Half the time between the probes of a node that is no gate, when it sends all that it may.
   [[nodiscard]] Duration sample_gap(int routers) const {
     return gap(io_nodes, from_others(routers) + kExtraProbes) / routers / 2;

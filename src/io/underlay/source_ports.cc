@@ -4,12 +4,6 @@
 #include <vector>
 
 namespace perch::io {
-namespace {
-
-// A port that is taken for dead by chance only has its flows change their way for a moment.
-constexpr uint8_t kLossesUntilDead = 4;
-
-}  // namespace
 
 uint8_t SourcePorts::next_for_trial() {
   for (size_t port = 0; port < kSourcePorts; ++port) {
@@ -23,8 +17,10 @@ uint8_t SourcePorts::next_for_trial() {
 // Never the socket's own port. A path that only this one passes is down.
 uint8_t SourcePorts::next_for_retry() { return Datagram::flow_port_for(last_retry_ += kPortStride); }
 
-void SourcePorts::note_trial(uint8_t port, bool was_lost) {
+void SourcePorts::note_trial(uint8_t port, Time sent_at, bool was_lost) {
+  if (was_lost) lost_at_[port] = std::max(lost_at_[port], sent_at);
   if (!was_lost) {
+    if (sent_at < lost_at_[port]) return;
     losses_[port] = trials_owed_[port] = 0;
     dead_ &= ~(1U << port);
   } else if (losses_[port] < kLossesUntilDead) {

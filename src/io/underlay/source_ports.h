@@ -9,10 +9,14 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/datagram.h"
+#include "base/time.h"
 
 namespace perch::io {
 
 inline constexpr size_t kSourcePorts = Datagram::kFlowPorts + 1;
+
+// A port that is taken for dead by chance only has its flows change their way for a moment.
+inline constexpr uint8_t kLossesUntilDead = 4;
 
 // Visits every port, and neighbouring ones, which may share a link, far apart.
 inline constexpr uint8_t kPortStride = 7;
@@ -34,14 +38,17 @@ class SourcePorts {
   uint8_t next_for_trial();
   uint8_t next_for_retry();
 
-  void note_trial(uint8_t port, bool was_lost);
+  // Among many routers, a trial can be settled long after a later one.
+  void note_trial(uint8_t port, Time sent_at, bool was_lost);
 
   [[nodiscard]] uint32_t dead() const { return dead_; }  // a bit for each
+  [[nodiscard]] bool has_losses() const { return losses_ != decltype(losses_){}; }
   [[nodiscard]] Detours detours() const;
 
  private:
   std::array<uint8_t, kSourcePorts> losses_{};  // in a row
   std::array<uint8_t, kSourcePorts> trials_owed_{};
+  std::array<Time, kSourcePorts> lost_at_{};
   uint32_t dead_ = 0;
   uint8_t last_trial_ = 0;
   uint8_t last_retry_ = 0;

@@ -126,6 +126,16 @@ void SwitchPath::measure(Time now, uint64_t id) {
   measurement_.until = now + kOrderHolds;
 }
 
+// A trial is settled by its router's next answer. So a sweep keeps to a few routers, and goes round them once
+// more for the older trials, for a first loss, for the last, and for the comparison to begin.
+void SwitchPath::sweep(Time now) {
+  if (now < may_sweep_at_ || sweep_left_ > 0 || found_.state != PathState::up) return;
+  sweep_left_ =
+      int{kSourcePorts} + 2 * kLossesUntilDead + 4 * std::min<int>(routers_in_use_, kEnoughWitnesses);
+  swept_at_ = now;
+  may_sweep_at_ = now + sweep_left_ * share_.sweep_gap(routers_in_use_);
+}
+
 void SwitchPath::hurry(Time now, int credit) {
   if (credit >= kCreditOfProof) extra_ = extra_echoes_ = {};
   evidence_credit_ = credit;
@@ -176,7 +186,7 @@ void SwitchPath::on_reply(Time now, ProbedRouter& router, uint8_t address, std::
   // A loss shows only at that router's next turn, which among many is seconds later.
   if (settled->lost == 0 || !(socket.has_overflowed(now) || socket.has_overflowed(settled_from))) {
     count_losses(now, *settled, spans_outage);
-    if (port) ports_.note_trial(*port, settled->lost > 0);
+    if (port) ports_.note_trial(*port, settled_from, settled->lost > 0);
   }
   review_mtu(now, router, has_missed);
 }
@@ -209,6 +219,7 @@ void SwitchPath::on_answer(Time now, const ProbedRouter& router, node::SocketWat
   found_.sole_witness = sole_among(routers_, &ProbedRouter::is_in_use);
   if (checking_since_ && router.proven_at() >= *checking_since_) end_check();
   if (!is_hurried()) quick_until_ = {};
+  sweep_left_ = std::max(sweep_left_ - 1, 0);
   answered_at_ = now;
   overdue_at_ = kNever;
   is_overdue_ = false;
@@ -290,7 +301,7 @@ bool SwitchPath::wants_witness(const ProbeTarget& candidate) const {
 }
 
 Time SwitchPath::next_deadline() const {
-  Time next = std::min({regular_at_, extra_probe_at(), padded_probe_at(), trial_echo_at(),
+  Time next = std::min({regular_at_, extra_probe_at(), sweep_probe_at(), padded_probe_at(), trial_echo_at(),
                         is_overdue_ ? kNever : overdue_at_});
   for (const ProbedRouter& router : routers_) next = std::min(next, follow_up_at(router));
   return next;
@@ -319,6 +330,12 @@ Time SwitchPath::extra_probe_at() const {
   want(probed_at_ < measurement_.until, retry_at);
   if (checking_since_) want(true, probed_at_ < *checking_since_ ? *checking_since_ : retry_at);
   return std::max(wanted_at, extra_ready_at(is_echoed(), credit()));
+}
+
+// Each answer draws the next probe, and each loss one retry.
+Time SwitchPath::sweep_probe_at() const {
+  const bool is_wanted = sweep_left_ > 0 && (overdue_at_ == kNever || (is_overdue_ && retries_ == 0));
+  return is_wanted ? probed_at_ + kQuickGap : kNever;
 }
 
 Time SwitchPath::padded_probe_at() const {
@@ -358,9 +375,10 @@ const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
   const bool is_regular = now >= regular_at_;
   if (router == nullptr) {
     router = &next_router(now);
-    if (!is_regular && now < extra_probe_at()) return has_timed_out ? &router->target : nullptr;
+    const bool is_paid_for = is_regular || now >= sweep_probe_at();
+    if (!is_paid_for && now < extra_probe_at()) return has_timed_out ? &router->target : nullptr;
     const bool is_arp_out_of_turn = is_echoed() && !router->is_echoed && !is_arp_due(now, *router);
-    if (!is_regular || is_arp_out_of_turn) charge_extra(now, *router);
+    if (!is_paid_for || is_arp_out_of_turn) charge_extra(now, *router);
   }
   if (is_overdue_) count_retry(now, socket);
   probe(now, *router);
@@ -417,6 +435,7 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
   };
   if (is_excused(silent_from)) return;
   if (found_.state == PathState::up) found_.state = PathState::unknown;
+  sweep_left_ = 0;
 
   const Time down_at = std::max(silent_from + kSilenceUntilDown, doubted_at_);
   if (retries_ < kRetriesUntilDown || now + kQuickGap < down_at || is_excused(down_at - kRetryGap)) return;
@@ -430,9 +449,15 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
 ProbedRouter& SwitchPath::next_router(Time now) {
   const bool affords_all =
       !is_echoed() || ((is_overdue_ || is_hurried()) && now >= extra_ready_at(/*by_echo=*/false, credit()));
+  const auto is_swept = [&](const ProbedRouter& router) {
+    return router.is_in_use && router.probed_at() >= swept_at_;
+  };
+  const bool keeps_to_swept =
+      sweep_left_ > 0 && std::ranges::count_if(routers_, is_swept) >= ptrdiff_t{kEnoughWitnesses};
   return *std::ranges::min_element(routers_, {}, [&](const ProbedRouter& router) {
     const bool is_affordable = affords_all || router.is_echoed || is_arp_due(now, router);
-    return std::tuple(!router.is_in_use, !is_affordable, router.misses(), router.probed_at());
+    return std::tuple(!router.is_in_use, !is_affordable, router.misses(), keeps_to_swept && !is_swept(router),
+                      router.probed_at());
   });
 }
 

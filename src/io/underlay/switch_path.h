@@ -14,6 +14,9 @@
 //
 // Retries are counted as well as timed, so a stall of this node costs one retry at most.
 //
+// A sweep tries all source ports in quick succession. Any customer can set one off, so sweeps have a budget
+// of their own, and leave the other extra probes theirs.
+//
 // A gateway that returns echoes (echo.h) is probed by those, which only this node's own budget limits. It is
 // still asked by ARP before it is given up, since echoes have more ways to go missing.
 
@@ -88,6 +91,9 @@ class SwitchPath {
   void check(Time now, uint64_t id);
   void measure(Time now, uint64_t id);
 
+  // A packet that should have come from the switch has not, perhaps by a dead link.
+  void sweep(Time now);
+
   // For PathComparison: at a gate whose standby is doing better, and at that standby.
   void hurry(Time now, int credit);
   void probe_for_gate(Time now, uint32_t router_digest, int credit);
@@ -103,6 +109,11 @@ class SwitchPath {
   [[nodiscard]] bool is_hurried() const { return evidence_credit_ > 0; }
   [[nodiscard]] int credit() const;
   [[nodiscard]] const SourcePorts& ports() const { return ports_; }
+  // It has lost a probe, and is finding out whether a standby does better. That takes a bounded number of
+  // probes.
+  [[nodiscard]] bool is_comparing_links() const {
+    return ports_.has_losses() && found_.state == PathState::up && (sweep_left_ > 0 || is_hurried());
+  }
   [[nodiscard]] bool is_in_doubt() const {
     return has_ever_answered() && found_.state != PathState::down &&
            (is_overdue_ || samples_wanted_ > 0 || found_.grade != node::Grade::clean);
@@ -132,6 +143,7 @@ class SwitchPath {
   void end_check();
   [[nodiscard]] Time next_regular_after(Time time) const;
   [[nodiscard]] Time extra_probe_at() const;
+  [[nodiscard]] Time sweep_probe_at() const;
   [[nodiscard]] Time padded_probe_at() const;
   [[nodiscard]] Time follow_up_at(const ProbedRouter& router) const;
   [[nodiscard]] Duration extra_gap() const { return share_.extra_gap(routers_in_use_, share_.is_gate); }
@@ -170,6 +182,9 @@ class SwitchPath {
   Time probed_at_{};
   Time quick_until_{};
   Time tried_echoes_at_{};
+  Time swept_at_{};
+  Time may_sweep_at_{};
+  int sweep_left_ = 0;  // in answers
 
   Duration timeout_{};        // of the router that was probed last
   Time overdue_at_ = kNever;  // unless some router answers by then

@@ -20,8 +20,11 @@ def is_over_its_own_limit(story, excuses, at):
 
 
 def check_health_in_gaps(story, excuses):
-    """No site is healthy while a customer has been losing packets for seconds, unless its own flood is the only fault."""
-    for window in packets.windows([each for each in story.lost if not is_over_its_own_limit(story, excuses, each.at)]):
+    """No site is healthy while a customer has been losing packets for seconds, unless its own flood is the only fault.
+    Its limit lets a share of them pass even then."""
+    dark = [(first, last) for first, last in packets.outages(story) if last - first > packets.ONE_GAP_S]
+    for window in packets.windows([each for each in story.lost if not is_over_its_own_limit(story, excuses, each.at) or
+                                   any(first <= each.at <= last for first, last in dark)]):
         first, last = window[0].at, window[-1].at
         if looks := [look["at"] for look in story.record.diary["status"]
                      if look["verdict"] == "healthy" and first + NOTICING_S < look["start"] and look["at"] < last - ARRIVING_S]:

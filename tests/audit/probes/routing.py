@@ -109,7 +109,8 @@ def test_p109_p156_a_flood_of_control_packets_costs_nobody_else(probe):
             time.sleep(0.005)
     assert sent > 36000 and acme.links[1].router.connections() == before
     assert set(probe.resets()) <= {west.router.machine.name} and probe.traffic.longest_gap_s("zenith") < 0.05
-    assert probe.ask("GET", "customers/acme/show/circuits")[1]["drops"].get("control_limit", 0) > 0
+    nodes = probe.site.json("nodes")["nodes"]
+    assert sum(node.get("counters", {}).get("dropped_control_limit", 0) for node in nodes) > sent / 2
 
 
 def test_p158_p170_looking_changes_and_shows_nothing_foreign(probe):

@@ -7,7 +7,7 @@ REFLECTORS = ["100.64.0.1", "100.64.0.2"]
 # For a run without the lab, whose own is the same.
 SITE = {"name": SITE_NAME, "asn": 64500, "reflectors": REFLECTORS,
         "core": {"vni": 100, "switches": [], "subnet": "100.64.0.0/16", "gateways": REFLECTORS,
-                 "sandbox_addresses": "100.64.128.0/17"}}
+                 "sandbox_addresses": "100.64.128.0/17", "remote_subnets": ["0.0.0.0/0"]}}
 ACCEPT = {"action": "accept"}
 
 
