@@ -109,6 +109,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F12c | [A restore that was never confirmed was not rolled back](unconfirmed-restore-stays.md) | fixed |
 | F13 | [A new leader did not check that what it loaded was as new as its election](stale-load.md) | fixed |
 | F38e, F37e | [etcd was not compacted while its members kept restarting, and an external one was not checked](etcd-never-compacted.md) | fixed |
+| FM7 | [Two new settings claimed a format that 0.3.0 speaks without them](new-settings-in-a-released-format.md) | fixed |
 | G7 | [A second site with the same etcd prefix took the first one over](shared-etcd-prefix.md) | fixed |
 | G9 | [A stale file revived a deleted customer once 100 changes had passed](stale-file.md) | fixed |
 | GD4 | [Another document with an earlier `request_id` was answered 200 and not stored](request-id-reused.md) | fixed |

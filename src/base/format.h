@@ -16,6 +16,7 @@ inline constexpr Format kTenantFormat{5};
 inline constexpr Format kPairsFormat{6};  // a site enters it only by using what format 5 cannot hold
 inline constexpr Format kAsbrFormat = kPairsFormat;
 inline constexpr Format kPolicyFormat = kPairsFormat;
+inline constexpr Format kIdentityFormat{7};  // entered in the same way; its settings say who is who
 
 struct Formats {
   Format oldest{};
@@ -29,7 +30,7 @@ struct Formats {
 };
 
 // What this release speaks.
-inline constexpr Formats kFormats{kTenantFormat, kPairsFormat};
+inline constexpr Formats kFormats{kTenantFormat, kIdentityFormat};
 
 // What its controllers read from etcd: the format of every release.
 inline constexpr Formats kStoredFormats{Format{4}, kFormats.newest};

@@ -22,7 +22,7 @@ struct Core {
   std::vector<Prefix> other_sandboxes;
 
   [[nodiscard]] Format since(const void* field) const {
-    if (field >= &other_sandboxes) return kPolicyFormat;
+    if (field >= &other_sandboxes) return kIdentityFormat;
     return field == &remote_subnets ? kTenantFormat : Format{};
   }
   bool operator==(const Core&) const = default;
@@ -99,7 +99,7 @@ struct Site {
   [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
 
   [[nodiscard]] Format since(const void* field) const {
-    if (field >= &own_rds) return kPolicyFormat;
+    if (field >= &own_rds) return kIdentityFormat;
     return field >= &forwarding ? kTenantFormat : Format{};
   }
   bool operator==(const Site&) const = default;

@@ -54,7 +54,7 @@ def test_status_and_lists_describe_the_site(perch):
     status = perch("status").stdout
     assert re.match(r"Site \S+: healthy", status) and re.search(r"Customers +4/4 ready, 4 protected", status)
     assert "\x1b" not in status
-    assert {node["FORMATS"] for node in rows(perch("nodes").stdout)} == {"5-6", "-"}
+    assert {node["FORMATS"] for node in rows(perch("nodes").stdout)} == {"5-7", "-"}
     assert sorted(node["ROLE"] for node in rows(perch("nodes").stdout)) == (
         ["controller"] * 2 + ["host"] * 3 + ["io"] * 2 + ["leader"])
     assert [row["SESSIONS"] for row in rows(perch("get", "customers").stdout)] == ["4/4"] * 4

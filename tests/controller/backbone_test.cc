@@ -98,5 +98,17 @@ TEST_F(Backbone, AStoredRdStaysThroughAChangeASaleAndARestore) {
   EXPECT_EQ(blank.call("POST", "/v1/restore?replace=true", get("/v1/backup")).status, 200);
 }
 
+TEST_F(Backbone, ItsSettingsAreRefusedWhileANodeHasAReleaseThatLacksThem) {
+  ASSERT_EQ(refusal_of(site_config()), "");
+  stage.of_0_3_0.insert("host-1");
+  machine("host-1").kill();
+  start("host-1");
+  run_for(5s);
+  Json own_rds = site_config();
+  own_rds["own_rds"] = {"64500:7"};
+  for (const Json& site : {own_rds, with_core({{"other_sandboxes", {"100.65.128.0/17"}}})})
+    EXPECT_THAT(refusal_of(site), HasSubstr("host-1 does not speak format 7"));
+}
+
 }  // namespace
 }  // namespace perch::controller::test

@@ -46,6 +46,7 @@ struct Stage {
   std::map<std::string, proto::ReplicaReport::Sessions> session_states;  // by customer
   std::map<std::string, uint64_t> routes;  // by customer, in place of those that it expects
   std::set<std::string> of_0_2_1;
+  std::set<std::string> of_0_3_0;
   std::set<std::string> deaf_to_assigns;
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;

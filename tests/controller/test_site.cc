@@ -127,6 +127,10 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
     hello.set_newest_format(raw(kTenantFormat));
     hello.set_build("0.2.0+af2ea8cd");
   }
+  if (stage.of_0_3_0.contains(machine.name())) {
+    hello.set_newest_format(raw(kPairsFormat));
+    hello.set_build("0.3.0+2e35e728");
+  }
   std::vector<Endpoint> endpoints;
   for (const Peer& peer : peers_) endpoints.push_back({peer.address, sim::kFabricPort});
   return std::make_unique<ScriptedNode>(std::move(hello), endpoints, machine, stage);

@@ -34,7 +34,7 @@ TEST(NodeConfig, ErrorsGiveFileLineAndKey) {
       {kHost + "memory_gb: 4\n", Role::host, "node.yaml:7: memory_gb: unknown key"},
       {kHost + "rack: b\n", Role::host, "node.yaml:7: rack: given twice"},
       {kHost + "port: 65536\n", Role::host, "node.yaml:7: port: must be a number from 1 to 65535"},
-      {kHost + "newest_format: 7\n", Role::host, "node.yaml:7: newest_format: must be a number from 1 to 6"},
+      {kHost + "newest_format: 8\n", Role::host, "node.yaml:7: newest_format: must be a number from 1 to 7"},
       {kHost + "oldest_format: 2\nnewest_format: 1\n", Role::host,
        "node.yaml:7: oldest_format: is above newest_format"},
       {kHost + "port:\n", Role::host, "node.yaml:7: port: needs a single value"},

@@ -5,7 +5,8 @@ from pathlib import Path
 
 RELEASE_0_1 = "a1e777d"
 RELEASE_0_2 = "9a66ff08"  # only for what it has stored
-LAST_RELEASE = "af2ea8cd"  # 0.2.1
+RELEASE_0_2_1 = "af2ea8cd"
+LAST_RELEASE = "2e35e728"  # 0.3.0
 
 
 def programs_of(commit):

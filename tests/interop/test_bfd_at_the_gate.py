@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 from backbone import Backbone
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from hosts import Host
 from multihop_bird import LOOPBACK, BehindARouter
 from routers import Bird, Frr
@@ -129,7 +129,7 @@ def test_with_no_host_a_dead_next_hop_leaves_its_flows_to_the_other(world: World
 @pytest.mark.parametrize("roles", [("host", "io"), ("io", "host")], ids=["hosts_first", "gates_first"])
 @pytest.mark.parametrize("forwarding", ["gate", "host"])
 def test_bfd_stays_up_from_the_last_release_and_back(world: World, roles: tuple[str, str], forwarding: str) -> None:
-    earlier = programs_of(LAST_RELEASE) / "perchd"
+    earlier = programs_of(RELEASE_0_2_1) / "perchd"
     with closing(Backbone(world, Bird, hosts=3, io_nodes=3, perchd=earlier)) as net:
         net.site_config["forwarding"] = forwarding
         site, taps = net.site, watch(net, add_routers(net))

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from recoveries import wait_until_protected
 from test_billing_is_whole import Billed
 from world import BIN, eventually
@@ -59,7 +59,7 @@ def test_counters_go_on(world, occasion):
 def test_no_counter_falls_that_a_gate_of_the_last_release_has_shown(world):
     with closing(Network(world)) as net:
         site = net.site
-        site.perchd = programs_of(LAST_RELEASE) / "perchd"
+        site.perchd = programs_of(RELEASE_0_2_1) / "perchd"
         restart(site, "io-0")
         site.perchd = BIN / "perchd"
         billed = Billed(net)

@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 
 import pytest
 from borders import BehindBorders
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from large_tables import TableReflector, vpn_announcement, vpn_withdrawal, wait_until_protected
 from scripted_router import Router
 from scripted_site import seconds_until
@@ -52,7 +52,7 @@ def go_back(site, host):
     """Restarts it with the last release."""
     site.perch(f"drain {host}")
     site.kill(host)
-    site.perchd = os.environ.get("PERCH_UPGRADE_FROM") or f"{programs_of(LAST_RELEASE)}/perchd"
+    site.perchd = os.environ.get("PERCH_UPGRADE_FROM") or f"{programs_of(RELEASE_0_2_1)}/perchd"
     site.start(host)
     eventually(lambda: all(node["state"] != "down" for node in site.json("nodes")["nodes"]))
     site.perch(f"undrain {host}")

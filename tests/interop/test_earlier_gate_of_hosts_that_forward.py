@@ -2,7 +2,7 @@
 
 import lab_run
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 
 pytestmark = pytest.mark.long
 
@@ -25,6 +25,6 @@ run_s: 21
 
 
 def test_customers_move_between_the_builds_in_both_roles(tmp_path):
-    report = lab_run.play(tmp_path, SITE, f"{programs_of(LAST_RELEASE)}/perchd")
+    report = lab_run.play(tmp_path, SITE, f"{programs_of(RELEASE_0_2_1)}/perchd")
     assert report["moves"] > 0
     assert (report["session_resets"], report["packets_lost"], report["packets_duplicated"]) == (0, 0, 0)

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from recoveries import Stream, add_router, wait_until_protected
 from test_patching import stop
 from world import BIN, eventually
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.long
 
 
 def test_what_it_has_sent_to_the_shadow_meanwhile_arrives(world):
-    with closing(Network(world, perchd=programs_of(LAST_RELEASE) / "perchd")) as net:
+    with closing(Network(world, perchd=programs_of(RELEASE_0_2_1) / "perchd")) as net:
         site = net.site
         site.perchd = BIN / "perchd"
         for host in site.names("host"):

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from recoveries import Stream, add_router, restart, wait_until_protected
 from world import eventually
 
@@ -16,7 +16,7 @@ LAN = "10.1.0.0/16"
 
 
 def packets_lost(world, are_hosts_upgraded=True, has_static_next_hop=True):
-    with closing(Network(world, perchd=programs_of(LAST_RELEASE) / "perchd")) as net:
+    with closing(Network(world, perchd=programs_of(RELEASE_0_2_1) / "perchd")) as net:
         site, west = net.site, net.add("acme", "10.2.0.0/16")
         if are_hosts_upgraded:
             site.perchd = "perchd"

@@ -3,7 +3,7 @@
 from contextlib import closing
 
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from night_shift import perch, start_acme
 from test_patching import Machines
 
@@ -12,7 +12,7 @@ pytestmark = pytest.mark.long
 
 def go_back_from_half_an_upgrade(world, resumes):
     """Returns the exit status, the output, and the hosts that do not run the earlier build."""
-    earlier = f"{programs_of(LAST_RELEASE)}/perchd"
+    earlier = f"{programs_of(RELEASE_0_2_1)}/perchd"
     _, site, _ = start_acme(world, hosts=4, perchd=earlier)
 
     def patch(perchd, options="", command=Machines.COMMAND):

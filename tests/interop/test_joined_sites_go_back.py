@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network, site_peers, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from test_patching import Machines, patch
 from world import eventually
 
@@ -24,7 +24,7 @@ def test_no_session_between_them_is_reset(world):
         eventually(lambda: HEAD in branch.router.prefixes() and BRANCH in head.router.prefixes())
 
         with closing(Machines(net.site)):
-            for perchd in f"{programs_of(LAST_RELEASE)}/perchd", net.site.perchd:
+            for perchd in f"{programs_of(RELEASE_0_2_1)}/perchd", net.site.perchd:
                 net.site.perchd = perchd
                 status, output = patch(net.site, "--only host --timeout 30s")
                 assert status == 0, output

@@ -1,14 +1,14 @@
 """A try arrives after a later `apply --prune` has changed its customer, and the last release has led in between."""
 
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from loopback_site import BIN, Site
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("builds", ["new_old", "old_old", "new_new"], ids=["mixed", "control_old", "control_new"])
 def test_it_is_overtaken(tmp_path, builds):
-    first, second = (BIN if build == "new" else programs_of(LAST_RELEASE) for build in builds.split("_"))
+    first, second = (BIN if build == "new" else programs_of(RELEASE_0_2_1) for build in builds.split("_"))
     with Site(tmp_path, programs=first) as site:
         site.apply({"site": site.config(), "customers": [site.customer("acme", 7)]})
         ticket = site.ticket()

@@ -6,7 +6,7 @@ import time
 import pytest
 import yaml
 from api_requests import SITE
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from night_shift import start_acme
 from perch_site import Site
 
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.long
 
 @pytest.mark.parametrize("is_new", [True, False], ids=["upgraded_site", "control_old_site"])
 def test_all_hosts_and_io_nodes_lose_power(world, is_new):
-    old = programs_of(LAST_RELEASE)
+    old = programs_of(RELEASE_0_2_1)
     _, site, acme = start_acme(world, perchd="perchd" if is_new else f"{old}/perchd", fast_path="udp")
     other = Site(world, folder="other", perchd=f"{old}/perchd", fast_path="udp")
     core = SITE["core"] | {"subnet": "100.65.0.0/16", "sandbox_addresses": "100.65.128.0/17"}

@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 
 import pytest
 from borders import BehindBorders
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from large_tables import TableReflector, vpn_announcement, wait_until_protected
 from world import eventually
 
@@ -19,7 +19,7 @@ def announcement(first):
 
 
 def test_it_follows_and_loses_no_route(world):
-    earlier = os.environ.get("PERCH_UPGRADE_FROM") or f"{programs_of(LAST_RELEASE)}/perchd"
+    earlier = os.environ.get("PERCH_UPGRADE_FROM") or f"{programs_of(RELEASE_0_2_1)}/perchd"
     with closing(BehindBorders(world, reflector=TableReflector, hosts=5, addresses=["100.64.0.1"])) as net:
         site, reflector = net.site, net.reflectors[0]
         net.add_customer("shop", vpn={})

@@ -9,7 +9,7 @@ from typing import Any
 import pytest
 from backbone import ASN, CORE_VNI, REFLECTOR, Backbone, Link
 from borders import BehindBorders
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from large_tables import announcements, nlri_of
 from routers import Bird, Frr, Gobgp, Route
 from speaker import AS_PATH, NEXT_HOP, ORIGIN, VPNV4, Speaker, encode_attributes, packed, segment, update
@@ -130,7 +130,7 @@ def test_large_tables_that_keep_changing_lose_no_route(world: World) -> None:
 
 @pytest.mark.long
 def test_a_second_pair_needs_this_release_and_closes_the_way_back_until_it_is_gone(world: World) -> None:
-    earlier = f"{programs_of(LAST_RELEASE)}/perchd"
+    earlier = f"{programs_of(RELEASE_0_2_1)}/perchd"
     net = BehindBorders(world, perchd=earlier, hold_s=30, hosts=4, controllers=3)
     with closing(net), closing(Machines(net.site)):
         links = [net.add_customer(name).add_router(65001 + number, [Route(prefix)])

@@ -1,7 +1,7 @@
 """A change is repeated with its ticket, byte for byte, after a controller of the other build has taken the lead."""
 
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from loopback_site import BIN, Site
 
 
@@ -9,7 +9,7 @@ from loopback_site import BIN, Site
 @pytest.mark.parametrize("builds", ["new_old", "old_new", "old_old", "new_new"],
                          ids=["mixed", "control_forward", "control_old", "control_new"])
 def test_it_gets_the_first_answer(tmp_path, builds):
-    first, second = (BIN if build == "new" else programs_of(LAST_RELEASE) for build in builds.split("_"))
+    first, second = (BIN if build == "new" else programs_of(RELEASE_0_2_1) for build in builds.split("_"))
     with Site(tmp_path, programs=first) as site:
         site.apply({"site": site.config(borders=True) | {"borders": {"peers": [{"address": "100.64.0.1"}]}},
                     "customers": [site.customer("acme", 7), site.customer("zenith", 8)]})

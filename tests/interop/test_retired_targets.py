@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 from border_network import Network, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from scripted_router import vpn_update
 from test_patching import stop
 from world import World, eventually
@@ -41,7 +41,7 @@ def recover(net: Network, backup: str) -> str:
 
 
 def test_what_the_last_release_then_backs_up_can_be_restored(net: Network) -> None:
-    site, earlier = net.site, f"{programs_of(LAST_RELEASE)}/perchd"
+    site, earlier = net.site, f"{programs_of(RELEASE_0_2_1)}/perchd"
     net.add("shop")
     retire(net, net.add("bank", vpn=vpn(7)))
     stop(site, "controller-0")

@@ -6,7 +6,7 @@ import time
 from contextlib import closing
 
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from loopback_site import BIN, Site
 
 pytestmark = pytest.mark.long
@@ -37,7 +37,7 @@ def test_it_answers_before_prometheus_gives_up(tmp_path, besides):
         site.await_protected()
         if besides == "an_old_leader":
             site.kill("controller-0")
-            site.programs = programs_of(LAST_RELEASE)
+            site.programs = programs_of(RELEASE_0_2_1)
             site.start("controller-0")
             site.programs = BIN
             site.await_nodes()

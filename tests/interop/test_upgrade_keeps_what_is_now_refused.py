@@ -29,7 +29,7 @@ def test_both_stay_through_an_upgrade_and_the_way_back_once_the_new_keys_are_out
         net.site_config["own_rds"] = ["64500:100-199"]
         net.core_config["other_sandboxes"] = ["100.65.128.0/17"]
         net.site.perch("apply --wait -f -", stdin=json.dumps(net.document("ams")))
-        assert net.site.json("status")["format"] == 6
+        assert net.site.json("status")["format"] == 7
         del net.site_config["own_rds"], net.core_config["other_sandboxes"]
         net.site.perch("apply --wait -f -", stdin=json.dumps(net.document("ams")))
         install(net, earlier)
@@ -78,6 +78,6 @@ def test_the_new_keys_are_refused_while_a_node_has_the_last_release(world: World
         for keys, key, value in ((net.site_config, "own_rds", "64500:100-199"),
                                  (net.core_config, "other_sandboxes", "100.65.128.0/17")):
             keys[key] = [value]
-            with pytest.raises(AssertionError, match="host-0 does not speak format 6"):
+            with pytest.raises(AssertionError, match="host-0 does not speak format 7"):
                 site.perch("apply -f -", stdin=json.dumps(net.document("ams")))
             del keys[key]

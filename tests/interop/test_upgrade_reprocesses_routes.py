@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 import speaker as bgp
 from border_network import Network, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from recoveries import add_router
 from scripted_router import plain_update
 from world import eventually
@@ -32,7 +32,7 @@ def install(net, perchd):
 
 
 def test_low_preferences_and_loops_are_put_right_with_no_reset(world):
-    earlier = f"{programs_of(LAST_RELEASE)}/perchd"
+    earlier = f"{programs_of(RELEASE_0_2_1)}/perchd"
     with closing(Network(world, perchd=earlier, fast_path="udp")) as net:
         net.borders["ams"]["peers"] = [{"address": "100.64.0.1"}]
         link = net.add("initech", DRAINED, neighbour={"graceful_shutdown": True},

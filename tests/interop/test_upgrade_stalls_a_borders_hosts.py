@@ -7,7 +7,7 @@ import time
 
 import lab_run
 import pytest
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from large_tables import harm_beside_a_large_backbone
 from world import eventually
 
@@ -30,7 +30,7 @@ def patch_hosts(site, _reflector):
 
 @pytest.mark.parametrize("is_upgrade", [True, False], ids=["upgrade", "control"])
 def test_an_upgrade_resets_nobody(world, is_upgrade):
-    first = f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else "perchd"
+    first = f"{programs_of(RELEASE_0_2_1)}/perchd" if is_upgrade else "perchd"
     harm = harm_beside_a_large_backbone(world, RDS, RDS, True, patch_hosts, perchd=first)
     assert harm == {}
 
@@ -62,7 +62,7 @@ run_s: 50
 ])
 def test_an_upgrade_resets_nobody_in_a_site_of_2500_customers(tmp_path, is_upgrade, backbone):
     """One host is upgraded, and the next is drained. The backbone has no VPN but those of the site."""
-    first = f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else None
+    first = f"{programs_of(RELEASE_0_2_1)}/perchd" if is_upgrade else None
     report = lab_run.play(tmp_path, FULL_SITE.replace("borders", backbone), first)
     assert report["moves"] > 0
     assert (report["session_resets"], report["packets_lost"], report["moves_failed"]) == (0, 0, 0)
@@ -92,6 +92,6 @@ run_s: 60
     pytest.param(False, id="control_with_one_build"),
 ])
 def test_borders_with_full_tables_go_on_routing_through_an_upgrade(tmp_path, is_upgrade):
-    report = lab_run.play(tmp_path, FULL_TABLES, f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else None)
+    report = lab_run.play(tmp_path, FULL_TABLES, f"{programs_of(RELEASE_0_2_1)}/perchd" if is_upgrade else None)
     assert report["route_delay_max_ms"] < 9000, "routes were late by more than a hold time"
     assert report["violations"] == []

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network, site_peers, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from test_patching import stop
 from world import eventually
 
@@ -14,7 +14,7 @@ pytestmark = pytest.mark.long
 
 
 def test_both_ways(world):
-    with closing(Network(world, ("ams", "fra"), perchd=f"{programs_of(LAST_RELEASE)}/perchd")) as net:
+    with closing(Network(world, ("ams", "fra"), perchd=f"{programs_of(RELEASE_0_2_1)}/perchd")) as net:
         for site, other in ("ams", "fra"), ("fra", "ams"):
             net.borders[site]["peers"] = site_peers(other)
         offices = [net.add(name, f"10.{n}.0.0/16", site=name, tenant="bank", vpn=vpn(1))

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from borders import BehindBorders
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from routers import Route
 from test_patching import Machines, log_of, patch
 from world import eventually
@@ -32,7 +32,7 @@ def test_sessions_go_back_with_the_size_that_they_have_found(world):
 
         passes_by_both_borders(20, 1000)
         eventually(lambda: "not_forwarding" in site.perch("show neighbours branch"))
-        site.perchd = programs_of(LAST_RELEASE) / "perchd"
+        site.perchd = programs_of(RELEASE_0_2_1) / "perchd"
         with closing(Machines(site)):
             status, output = patch(site, f'--only host --to "$({site.perchd} --version)"')
         assert status == 0, output

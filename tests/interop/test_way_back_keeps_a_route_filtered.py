@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 import speaker as bgp
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from scripted_router import VPNV4, tagged, vpn_update
 from scripted_site import Network, seconds_until
 from world import eventually
@@ -27,7 +27,7 @@ def withdrawal(prefix):
 def start(net, goes_back):
     site = net.site
     if goes_back:
-        site.perchd = f"{programs_of(LAST_RELEASE)}/perchd"
+        site.perchd = f"{programs_of(RELEASE_0_2_1)}/perchd"
     site.kill("host-2")
     site.start("host-2")
     site.perch("drain host-2")

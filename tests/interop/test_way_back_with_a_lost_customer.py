@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from border_network import Network, site_peers, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import RELEASE_0_2_1, programs_of
 from recoveries import sleep_until
 from test_patching import Machines, patch
 
@@ -24,7 +24,7 @@ def test_the_patch_finishes_once_those_routes_have_gone(world):
         net.core.run("nft 'table ip acl { chain through { type filter hook forward priority 0; "
                      f"ip saddr {lost} drop; }}; }}'")
         sleep_until(lost_at + 36)
-        net.site.perchd = programs_of(LAST_RELEASE) / "perchd"
+        net.site.perchd = programs_of(RELEASE_0_2_1) / "perchd"
         with closing(Machines(net.site)):
             status, output = patch(net.site, "--only host")
         assert status == 0, output

@@ -74,7 +74,7 @@ TEST_F(MixedSite, RefusesAnIncompatibleHostBeforeAnythingMoves) {
   patch("host-2", kOnlyNew);
   call("POST", "undrain", {{"nodes", {"host-2"}}});
 
-  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 7-7"), HasSubstr("allow 5-6"));
+  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 8-8"), HasSubstr("allow 5-7"));
   EXPECT_THAT(refusal(customer + "/move", {{"to", "host-2"}}), names_both);
 
   call("POST", "drain", {{"nodes", {"host-0"}}});
