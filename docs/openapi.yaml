@@ -765,7 +765,10 @@ components:
     History:
       type: object
       required: [revision, revisions]
-      properties: {revision: *count, revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}}
+      properties:
+        revision: *count
+        revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}
+        deleted_in: {type: integer, description: "With `customer`, the last revision that deleted one of that name, even if it is no longer listed"}
     Site:
       type: object
       required: [revision, customers_behind, config]

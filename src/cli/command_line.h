@@ -18,8 +18,17 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0;
     }
+    const std::string named_sites = arguments_.api.sites;
+    const bool is_bare = !arguments_.customer.empty() && arguments_.customer.find('/') == std::string::npos;
     if (!arguments_.customer.empty()) locate_customer(arguments_.api, arguments_.customer, intent_);
-    chosen_(arguments_);
+    try {
+      chosen_(arguments_);
+    } catch (Failure& failure) {
+      // The user does not know in which site the customer was found.
+      if (is_bare && arguments_.api.sites != named_sites)
+        failure.message.insert(0, site_label(arguments_.api));
+      throw;
+    }
     return true;
   }
 
@@ -44,9 +53,13 @@ class CommandLine {
 
   // ---- Options that several commands have
 
+  CLI::App& with_intent(CLI::App& command, Intent intent) {
+    return *command.preparse_callback([this, intent](size_t) { intent_ = intent; });
+  }
+
   CLI::App& with_customer(CLI::App& command, Intent intent = Intent::look) {
     command.add_option("customer", arguments_.customer, "NAME or SITE/NAME")->required();
-    return *command.preparse_callback([this, intent](size_t) { intent_ = intent; });
+    return with_intent(command, intent);
   }
 
   CLI::App& with_nodes(CLI::App& command) {

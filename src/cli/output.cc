@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/legible.h"
+#include "cli/commands.h"
 
 namespace perch::cli {
 namespace {
@@ -28,6 +29,12 @@ std::string text_of(const Json& value) {
 
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_change(const Arguments& arguments, Json answer, std::string_view line) {
+  if (!arguments.json) return fmt::print("{}{}\n", site_label(arguments.api), line);
+  if (whole_fleet(arguments.api)) answer["site_name"] = chosen_site(arguments.api).name;
+  print_json(answer);
 }
 
 std::string text_at(const Json& row, std::string_view pointer) {

@@ -8,7 +8,13 @@
 
 namespace perch::cli {
 
+struct Arguments;
+
 void print_json(const Json& value);
+
+// The answer to a change of one site: as JSON with --json, and otherwise as `line`. Both name the site if the
+// context file has several.
+void print_change(const Arguments& arguments, Json answer, std::string_view line = {});
 
 // A field as a table shows it, found by its keys with slashes between them; "-" if it is absent or empty.
 std::string text_at(const Json& row, std::string_view pointer);

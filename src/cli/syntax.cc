@@ -35,7 +35,8 @@ class Syntax : public CommandLine {
   static std::string not_empty(const std::string& text) { return text.empty() ? "is empty" : ""; }
 
   CLI::Option* add_customer_option(CLI::App& command, const char* description) {
-    return command.add_option("--customer", arguments_.customer, description)
+    return with_intent(command, Intent::revisit)
+        .add_option("--customer", arguments_.customer, description)
         ->check(not_empty)
         ->type_name("[SITE/]NAME");
   }
@@ -111,11 +112,12 @@ class Syntax : public CommandLine {
     comparing.add_option("-f,--file", arguments_.files, "As for apply, but of one site")
         ->type_name("FILE")
         ->required();
-    auto& keeping = add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm");
+    auto& keeping =
+        add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm 12");
     add_customer_option(keeping, "The one that has changed this customer")
         ->excludes(keeping
                        .add_option("revision", arguments_.revision,
-                                   "By default the latest such, if no other is open")
+                                   "By default your own latest, if no other could be meant")
                        ->check(not_empty));
     auto& past = add("history", history, "The latest revisions of the config, or what one of them changed",
                      "history 12");

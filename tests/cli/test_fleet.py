@@ -93,7 +93,7 @@ def test_a_name_is_found_in_whatever_site_it_is(perch, write):
     assert len(perch.json("show", "peers", "site-2/branch-0")["peers"]) == 4
     assert "no site has" in perch("show", "peers", "nobody", exits=1).stderr
     assert "has no site site-9" in perch("show", "peers", "site-9/branch-0", exits=2).stderr
-    assert perch("delete", "customer", "bakery").stdout == "customer bakery deleted\n"
+    assert perch("delete", "customer", "bakery").stdout == "site-1: customer bakery deleted\n"
     assert perch("delete", "customer", "bakery").stdout == "customer bakery does not exist\n"
 
 

@@ -21,22 +21,23 @@ void create_token(const Arguments& arguments) {
   create_private_file(arguments.file, security::print_context({holder}));
   try {
     const Json token = client.post("/v1/tokens", request.dump());
-    if (arguments.json) return print_json(token);
+    if (arguments.json) return print_change(arguments, token);
   } catch (const Failure& failure) {
     if (failure.cause != Cause::outcome_unknown) std::filesystem::remove(arguments.file);
     throw;
   }
   fmt::print(
-      "token {0} created, and written to {1} only. Its holder runs:\n\n  export PERCH_CONFIG={1}\n  perch "
+      "{2}token {0} created, and written to {1} only. Its holder runs:\n\n  export PERCH_CONFIG={1}\n  perch "
       "whoami\n",
-      arguments.name, arguments.file);
+      arguments.name, arguments.file, site_label(arguments.api));
 }
 
 void revoke_token(const Arguments& arguments) {
   const Json answer = Client(arguments.api).remove(token_path(arguments.name));
-  if (arguments.json) return print_json(answer);
-  fmt::print("token {} {}\n", arguments.name, answer.at("deleted") == true ? "revoked" : "does not exist");
-  if (answer.contains("in_node_file")) {
+  print_change(arguments, answer,
+               fmt::format("token {} {}", arguments.name,
+                           answer.at("deleted") == true ? "revoked" : "does not exist"));
+  if (!arguments.json && answer.contains("in_node_file")) {
     fmt::print(
         "The controllers note that beside their node.yaml. Delete admin_token_sha256 from any copy of those "
         "files, or controllers that are all installed anew from it will take this token for a new site's.\n");
@@ -45,8 +46,7 @@ void revoke_token(const Arguments& arguments) {
 
 void reinstate_token(const Arguments& arguments) {
   const Json answer = Client(arguments.api).post(token_path(arguments.name) + "/reinstate", "");
-  if (arguments.json) return print_json(answer);
-  fmt::print("token {} works\n", arguments.name);
+  print_change(arguments, answer, fmt::format("token {} works", arguments.name));
 }
 
 void who_am_i(const Arguments& arguments) {

@@ -22,8 +22,14 @@ config::Document document_of(const Json& stored) {
 
 void print_deleted(const Arguments& arguments, const std::string& path, std::string_view what) {
   const Json answer = Client(arguments.api).remove(path);
-  if (arguments.json) return print_json(answer);
-  fmt::print("{} {}\n", what, answer.value("deleted", true) ? "deleted" : "does not exist");
+  print_change(arguments, answer,
+               fmt::format("{} {}", what, answer.value("deleted", true) ? "deleted" : "does not exist"));
+}
+
+// If the search for it has left several sites, none has it.
+void delete_located(const Arguments& arguments, const std::string& path, std::string_view what) {
+  if (!is_fleet(arguments.api)) return print_deleted(arguments, path, what);
+  arguments.json ? print_json({{"deleted", false}}) : fmt::print("{} does not exist\n", what);
 }
 
 }  // namespace
@@ -51,7 +57,7 @@ void get_config(const Arguments& arguments) {
 }
 
 void delete_customer(const Arguments& arguments) {
-  print_deleted(arguments, customer_path(arguments.customer), "customer " + arguments.customer);
+  delete_located(arguments, customer_path(arguments.customer), "customer " + arguments.customer);
 }
 
 void delete_site(const Arguments& arguments) { print_deleted(arguments, "/v1/site", "site"); }
@@ -59,7 +65,7 @@ void delete_site(const Arguments& arguments) { print_deleted(arguments, "/v1/sit
 void delete_node(const Arguments& arguments) {
   Arguments located = arguments;
   locate_node(located.api, located.node, Intent::remove);
-  print_deleted(located, node_path(located.node), "node " + arguments.node);
+  delete_located(located, node_path(located.node), "node " + located.node);
 }
 
 void reflector_config(const Arguments& arguments) {

@@ -9,34 +9,6 @@ namespace {
 
 constexpr size_t kMaxNamed = 10;
 
-using SitesByCustomer = std::multimap<std::string, std::string>;
-
-SitesByCustomer sites_by_customer(const Target& target, const ConfigFile& file) {
-  const Answers answers = get_each(target, "/v1/identities");
-  if (!answers.missing.empty()) {
-    give_up(Cause::refused, "cannot tell which site {} is for, and nothing was changed; say it with --site{}",
-            file.name, answers.excuses());
-  }
-  SitesByCustomer sites;
-  for (const auto& [site, identities] : answers.given) {
-    for (const Json& customer : identities.at("customers")) sites.emplace(customer.at("name"), site);
-  }
-  return sites;
-}
-
-std::string site_of_customers(const SitesByCustomer& sites, const ConfigFile& file) {
-  std::set<std::string> found;
-  for (const config::Customer& customer : file.document.customers) {
-    if (const size_t count = sites.count(customer.name); count != 1) {
-      file.refuse(0, fmt::format("{} has a customer {}; say with --site which site this is for",
-                                 count == 0 ? "no site" : "more than one site", customer.name));
-    }
-    found.insert(sites.find(customer.name)->second);
-  }
-  if (found.size() != 1) file.refuse(0, "a file is for one site; give -f for each, or say which with --site");
-  return *found.begin();
-}
-
 // A site that has lost its config does not tell them. They are not needed if all is to be replaced.
 Json identities_of_recipient(Client& client, bool may_replace_all) {
   try {
@@ -139,40 +111,6 @@ void refuse_if_any(const std::set<std::string>& found, std::string_view advice) 
 }
 
 }  // namespace
-
-std::vector<Delivery> address(const Arguments& arguments, const std::vector<std::string>& paths) {
-  const Target& target = arguments.api;
-  std::vector<ConfigFile> files = read_configs(paths);
-  // A generator that fails tends to leave an empty list, which the site cannot see among the others.
-  for (const ConfigFile& file : files) {
-    if (arguments.prune && files.size() > 1 && !file.document.site && file.document.customers.empty())
-      file.refuse(0,
-                  "has no customers, so pruning would delete any that it had; if that is meant, remove it");
-  }
-  std::vector<Delivery> deliveries;
-  if (!is_fleet(target)) {
-    deliveries.push_back({join(std::move(files)), Client(target)});
-    return deliveries;
-  }
-  const std::vector<security::SiteContext> known = chosen_sites(target);
-  std::optional<SitesByCustomer> sites;
-  std::vector<std::string> order;
-  std::map<std::string, std::vector<ConfigFile>> by_site;
-  for (ConfigFile& file : files) {
-    if (!file.document.site && !sites) sites = sites_by_customer(target, file);
-    const std::string site = file.document.site ? file.document.site->name : site_of_customers(*sites, file);
-    if (std::ranges::count(known, site, &security::SiteContext::name) == 0)
-      file.refuse(0, fmt::format("site {} is not among yours; say with --site where it is to go", site));
-    if (!by_site.contains(site)) order.push_back(site);
-    by_site[site].push_back(std::move(file));
-  }
-  for (const std::string& site : order) {
-    Target chosen = target;
-    chosen.sites = site;
-    deliveries.push_back({join(std::move(by_site[site])), Client(chosen)});
-  }
-  return deliveries;
-}
 
 std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {
   const std::optional<Target> fleet = whole_fleet(arguments.api);

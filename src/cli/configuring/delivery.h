@@ -13,7 +13,7 @@ struct Delivery {
 };
 
 // Each file goes to the only site chosen, or the one that it names, or the one that has all its customers.
-// Those for one site are joined.
+// Those for one site are joined. Throws a Failure if another site could be meant. See addressing.cc.
 std::vector<Delivery> address(const Arguments& arguments, const std::vector<std::string>& paths);
 
 // Against every site in the fleet file, chosen or not. They are asked only if a file brings a number of its

@@ -33,7 +33,7 @@ void print_diff(const Json& changes) {
   }
 }
 
-void print_outcome(const Json& answer, bool dry_run) {
+void print_outcome(const Json& answer, bool dry_run, std::string_view label = {}) {
   print_diff(answer.value("diff", Json::array()));
   const char* would = dry_run ? "would be " : "";
   if (const std::string site = answer.at("site"); site != "unchanged") fmt::print("site {}{}\n", would, site);
@@ -44,7 +44,7 @@ void print_outcome(const Json& answer, bool dry_run) {
   for (const std::string name : answer.value("lost_tokens", Json::array()))
     fmt::print("tokens of {} {}revoked, as it keeps none of its circuits\n", name, would);
   const size_t deleted = answer.value("deleted", Json::array()).size();
-  fmt::print("{} created, {} changed, {}{} unchanged; {}\n", answer.at("created").size(),
+  fmt::print("{}{} created, {} changed, {}{} unchanged; {}\n", label, answer.at("created").size(),
              answer.at("changed").size(), deleted == 0 ? "" : fmt::format("{} deleted, ", deleted),
              text_at(answer, "unchanged"),
              dry_run ? "nothing was stored" : "stored as of revision " + text_at(answer, "revision"));
@@ -102,8 +102,9 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
   }
 }
 
-void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option) {
-  print_outcome(answer, arguments.dry_run);
+void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option,
+                  std::string_view label = {}) {
+  print_outcome(answer, arguments.dry_run, label);
   if (answer.value("confirmation", "") != "awaited") return;
   const std::string threat = arguments.confirm_within_s == 0
                                  ? "the backup's latest change was on trial, and is rolled back"
@@ -134,7 +135,8 @@ void wait_if_asked(Client& client, const Arguments& arguments, const Json& answe
 
 void report(Client& client, const Arguments& arguments, const Json& answer,
             const config::Document* document) {
-  arguments.json ? print_json(answer) : print_answer(arguments, answer, site_option(arguments.api));
+  arguments.json ? print_change(arguments, answer)
+                 : print_answer(arguments, answer, site_option(arguments.api), site_label(arguments.api));
   wait_if_asked(client, arguments, answer, document);
 }
 
@@ -179,32 +181,6 @@ void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliver
     wait_if_asked(client, arguments, answers[client.site().name], &file.document);
 }
 
-// A site that has a config refuses another's backup. A blank one cannot, and would delete its running
-// customers.
-void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delivery) {
-  const config::Document& document = delivery.file.document;
-  const security::SiteContext& site = delivery.client.site();
-  if (!document.backup || !document.site || document.site->name == site.name || site.ca.empty() ||
-      !arguments.api.sites.empty())
-    return;
-  // The two names need not be the same.
-  const Json nodes = delivery.client.get("/v1/nodes").at("nodes");
-  for (const config::IoNode& listed : document.backup->io_nodes) {
-    const auto is_it = [&](const Json& node) {
-      return text_at(node, "address") == to_string(listed.address);
-    };
-    if (std::ranges::any_of(nodes, is_it)) return;
-  }
-  try {
-    delivery.client.get("/v1/site");
-  } catch (const Failure& failure) {
-    if (failure.code != "not_found" && failure.code != "conflict") throw;
-    give_up(Cause::bad_input,
-            "{0} is a backup of site {1}, and nothing was changed; if it is meant for {2}, give --site {2}",
-            delivery.file.name, document.site->name, site.name);
-  }
-}
-
 void remove_pairs_beyond(Client& client, const Arguments& arguments, config::PairNumber pairs) {
   const auto is_idle = [&](const Json& border) {
     return border.at("pair") <= pairs || border.value("clients", 1) == 0;
@@ -242,7 +218,6 @@ void remove_kept_pairs(const Arguments& arguments, Delivery& delivery) {
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
   std::vector<Delivery> deliveries = address(arguments, files);
-  for (Delivery& delivery : deliveries) check_that_backup_is_the_sites(arguments, delivery);
   if (std::vector<Delivery> others = check_against_fleet(arguments, deliveries); !others.empty()) {
     rehearse(arguments, deliveries, path, query);
     store_extranets(arguments, others);
@@ -419,20 +394,20 @@ void spread(const Arguments& arguments) {
     if (moved.empty()) break;
     steps.push_back(step);
     if (!arguments.json) {
-      fmt::print("revision {} moves {} {}\n", text_at(step, "revision"), moved.size(),
-                 moved.size() == 1 ? "customer" : "customers");
+      fmt::print("{}revision {} moves {} {}\n", site_label(arguments.api), text_at(step, "revision"),
+                 moved.size(), moved.size() == 1 ? "customer" : "customers");
       std::fflush(stdout);
     }
     wait_until_in_effect(client, {moved}, step.at("revision"), arguments.timeout_s);
   }
-  arguments.json ? print_json({{"steps", steps}}) : fmt::print("the customers are spread\n");
+  print_change(arguments, {{"steps", steps}}, "the customers are spread");
 }
 
 void confirm(const Arguments& arguments) {
   Json request = arguments.revision ? Json{{"revision", *arguments.revision}} : Json::object();
   if (!arguments.customer.empty()) request["customer"] = arguments.customer;
   const Json answer = Client(arguments.api).post("/v1/confirm", request.dump());
-  arguments.json ? print_json(answer) : fmt::print("revision {} is confirmed\n", text_at(answer, "revision"));
+  print_change(arguments, answer, fmt::format("revision {} is confirmed", text_at(answer, "revision")));
 }
 
 void backup(const Arguments& arguments) {

@@ -53,6 +53,7 @@ void operate(const Arguments& arguments, const Operation& operation) {
   std::vector<security::SiteContext> sites;
   std::map<std::string, Nodes> nodes;
   std::map<std::string, Json> results;
+  bool is_one_sites_answer = !is_fleet(arguments.api);
   for (const std::string& given : arguments.nodes) {
     Target target = arguments.api;
     std::string name = given;
@@ -60,7 +61,8 @@ void operate(const Arguments& arguments, const Operation& operation) {
     const security::SiteContext site = chosen_site(target);
     if (results.try_emplace(site.name).second) sites.push_back(site);
     nodes[site.name].names.push_back(name);
-    if (name != given || is_fleet(arguments.api)) nodes[site.name].prefix = site.name + "/";
+    if (name != given || whole_fleet(target)) nodes[site.name].prefix = site.name + "/";
+    is_one_sites_answer &= name == given;
   }
   const Answers answers = in_each(sites, [&](Client& client) {
     operation(client, nodes.at(client.site().name), results.at(client.site().name));
@@ -69,9 +71,9 @@ void operate(const Arguments& arguments, const Operation& operation) {
   Json all;
   for (auto& [site, result] : results) {
     if (result.is_null()) continue;
-    sites.size() == 1 && nodes.at(site).prefix.empty() ? all.swap(result) : gather(all, result, site);
+    is_one_sites_answer ? all.swap(result) : gather(all, result, site);
   }
-  if (arguments.json && !all.is_null()) print_json(all);
+  if (arguments.json && !all.is_null()) is_one_sites_answer ? print_change(arguments, all) : print_json(all);
   if (answers.missing.empty()) return;
   if (sites.size() == 1) throw answers.missing.front().second;
   const bool in_doubt = std::ranges::any_of(
@@ -169,8 +171,7 @@ void fence(const Arguments& arguments) {
 
 void pardon(const Arguments& arguments) {
   const Json answer = Client(arguments.api).post(customer_path(arguments.customer) + "/pardon", "{}");
-  if (arguments.json) return print_json(answer);
-  fmt::print("{} may share hosts again\n", arguments.customer);
+  print_change(arguments, answer, arguments.customer + " may share hosts again");
 }
 
 void move(const Arguments& arguments) {
@@ -200,10 +201,11 @@ void move(const Arguments& arguments) {
     give_up(Cause::failed, "{} {} to {}: {}", arguments.customer,
             in_time ? "did not move" : "is still moving", to, why);
   }
-  if (arguments.json) return print_json(answer);
-  if (answer.at("from") == to) return fmt::print("{} is on {} already\n", arguments.customer, to);
-  fmt::print("{} moved from {} to {} ({:.1f} s)\n", arguments.customer, text_at(answer, "from"), to,
-             to_seconds(progress.elapsed()));
+  print_change(arguments, answer,
+               answer.at("from") == to
+                   ? fmt::format("{} is on {} already", arguments.customer, to)
+                   : fmt::format("{} moved from {} to {} ({:.1f} s)", arguments.customer,
+                                 text_at(answer, "from"), to, to_seconds(progress.elapsed())));
 }
 
 }  // namespace perch::cli

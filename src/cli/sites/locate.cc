@@ -7,7 +7,7 @@
 namespace perch::cli {
 namespace {
 
-Json is_there(Client& client, const std::string& path) {
+bool is_there(Client& client, const std::string& path) {
   try {
     return client.get(path, {{"config", "false"}}), true;
   } catch (const Failure& failure) {
@@ -17,21 +17,33 @@ Json is_there(Client& client, const std::string& path) {
   }
 }
 
+bool was_there(Client& client, const std::string& customer) {
+  try {
+    const Json history = client.get("/v1/history", {{"customer", customer}});
+    return !history.at("revisions").empty() || history.contains("deleted_in");
+  } catch (const Failure& failure) {
+    if (failure.code == "forbidden") return false;
+    throw;
+  }
+}
+
 std::string site_with(const Target& target, const char* kind, const std::string& name,
                       const std::string& path, Intent intent) {
-  const Answers answers = ask_each(target, [&](Client& client) { return is_there(client, path); });
+  const Answers answers = ask_each(target, [&](Client& client) {
+    return is_there(client, path) || (intent == Intent::revisit && was_there(client, name));
+  });
   std::vector<std::string> sites;
   for (const auto& [site, found] : answers.given) {
     if (found == true) sites.push_back(site);
   }
   if (sites.size() > 1) {
-    give_up(Cause::bad_input, "{0} each have a {1} {2}; say which, as in {3}/{2}", fmt::join(sites, ", "),
-            kind, name, sites.front());
+    give_up(Cause::bad_input, "{0} each have{4} a {1} {2}; say which, as in {3}/{2}", fmt::join(sites, ", "),
+            kind, name, sites.front(), intent == Intent::revisit ? " or had" : "");
   }
   if (sites.empty() && !answers.missing.empty())
     give_up(Cause::refused, "no site that answers has a {} {}{}", kind, name, answers.excuses());
   if (sites.empty() && intent != Intent::remove) give_up(Cause::failed, "no site has a {} {}", kind, name);
-  if (sites.empty()) return answers.given.front().first;
+  if (sites.empty()) return target.sites;
   if (answers.missing.empty()) return sites.front();
 
   const std::string doubt = fmt::format("{} has a {} {}, but so may another site", sites.front(), kind, name);

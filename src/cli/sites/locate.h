@@ -8,9 +8,10 @@
 namespace perch::cli {
 
 enum class Intent : uint8_t {
-  look,    // makes do with the sites that answer
-  change,  // must be sure that no other site has one of that name
-  remove,  // the same, and it is no fault if none has
+  look,     // makes do with the sites that answer
+  change,   // must be sure that no other site has one of that name
+  remove,   // the same; if none has, that is no fault, and the target is left as it is
+  revisit,  // like `change`, but about a customer's revisions, so a site that has deleted it counts too
 };
 
 // Takes any "SITE/" off `name`, and makes that the target's only site. False if there was none.

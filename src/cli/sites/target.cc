@@ -82,6 +82,10 @@ std::string site_option(const Target& target) {
   return whole_fleet(target) ? fmt::format("--site {} ", chosen_site(target).name) : "";
 }
 
+std::string site_label(const Target& target) {
+  return whole_fleet(target) ? chosen_site(target).name + ": " : "";
+}
+
 SiteContext chosen_site(const Target& target) {
   std::vector<SiteContext> sites = chosen_sites(target);
   if (sites.size() > 1) {

@@ -25,4 +25,7 @@ std::optional<Target> whole_fleet(const Target& target);
 // What a command that is printed as advice needs after "perch ", to reach the one site of this target.
 std::string site_option(const Target& target);
 
+// "ams: ", to begin an answer of the one site of this target. Empty if the target's file has no other.
+std::string site_label(const Target& target);
+
 }  // namespace perch::cli

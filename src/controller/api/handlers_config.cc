@@ -375,7 +375,13 @@ Answer list_revisions(const Call& call) {
     for (const char* key : {"created", "changed", "deleted"}) view[key] = view[key].size();
     revisions.push_back(std::move(view));
   }
-  return ok({{"revision", raw(call.leader.catalog.revision())}, {"revisions", std::move(revisions)}});
+  Json answer{{"revision", raw(call.leader.catalog.revision())}, {"revisions", std::move(revisions)}};
+  if (!customer.empty()) {
+    // A deletion is known for much longer than its revision is kept.
+    const std::map<std::string, Revision> deleted = history.deleted_after(Revision{});
+    if (deleted.contains(customer)) answer["deleted_in"] = raw(deleted.at(customer));
+  }
+  return ok(answer);
 }
 
 Answer get_revision(const Call& call) {
