@@ -102,7 +102,7 @@ paths:
         - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer and another change gets 400}
         - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
         - &keep_tokens {name: keep_tokens, in: query, schema: *flag, description: Even those of a customer that is left with none of its circuits}
-        - &compared {name: compared, in: query, schema: *flag, description: No other site has any public prefix that this gives out}
+        - &compared {name: compared, in: query, schema: *text, description: "No other site has any public prefix that this gives out: the `reservation` of the refusal, or `true`"}
         - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
         - {name: prune, in: query, schema: *flag, description: Also delete the customers that the document lacks}
       requestBody:
@@ -191,8 +191,8 @@ paths:
     post:
       summary: Keeps a revision that awaits confirmation
       description: >
-        409 if it is too late. Without `revision` or `customer` it is the latest that the caller may confirm, and 409 if it may
-        confirm another that is open.
+        409 if it is too late. Without `revision` or `customer` it is the caller's own latest. That is 409 if the caller may confirm
+        another that is open, or if another of its own has lapsed since this one began.
       x-role: provisioner
       parameters: [*ticket]
       requestBody:
@@ -734,6 +734,7 @@ components:
             path: *text
             line: *count
             customers: {type: array, description: "With `uncompared`, what is to be compared", items: {type: object, properties: {name: *text, tenant: *text, public_prefixes: {type: array, items: *text}}}}
+            reservation: {type: string, description: "With `uncompared`, what to send as `compared`"}
             joined_borders: {type: array, description: "With `uncompared`, the other sites' borders that this site peers with", items: *text}
     Deleted: {type: object, required: [deleted], properties: {deleted: *flag, in_node_file: *flag}}
 
@@ -816,6 +817,7 @@ components:
           items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
         has_tenants: {type: boolean, description: "Absent from a site of format 4, whose routes name no tenant"}
         held_numbering: *numbering
+        reserved: {type: array, description: Public prefixes that clients are comparing with the other sites', items: {type: object, properties: {name: *text, tenant: *text, public_prefixes: *names}}}
         held:
           type: array
           items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: *shared_with}}

@@ -17,4 +17,4 @@ None but the last was built. No design that listens only to the sandboxes' route
 
 The refusal lists the prefixes, so `perch` compares exactly what the leader found new, in a rollback too, whose content it does not know. It also lists the borders that the site peers with, so `perch` can tell that its fleet file lacks a site.
 
-**Cost.** A client of the API must compare and say so, even if its backbone has only one Perch site: a reflector does not tell. Two clients that ask at the same moment are kept apart only by the claims.
+**Cost.** A client of the API must compare and say so, even if its backbone has only one Perch site: a reflector does not tell. Two clients that ask at the same moment are kept apart by [a reservation](bugs/two-applies-give-out-one-prefix.md).

@@ -148,6 +148,67 @@ TEST(Ticket, IsNotOvertakenByAnApplyThatChangesNothingAndThatItLeavesTrue) {
   }
 }
 
+Change on_trial(const Json& customer) {
+  return {"POST", "/v1/apply?confirm_within_s=60", apply(customer).body};
+}
+
+class TicketOfATrial : public testing::Test {
+ protected:
+  TicketOfATrial() {
+    EXPECT_EQ(site.apply({acme(2), bakery()}).status, 200);
+    trial = on_trial(acme(3)).send(site).body["revision"];
+  }
+
+  Json try_out_bakery(int max_paths) {
+    return on_trial(customer_config("bakery", 2, {{"max_paths", max_paths}})).send(site).body["revision"];
+  }
+
+  Change disable(const std::string& name) {
+    return {"POST", "/v1/customers/" + name + "/disable", {{"circuit", bakery()["circuits"][0]["name"]}}};
+  }
+
+  TestSite site;
+  Json trial;
+};
+
+TEST_F(TicketOfATrial, IsNotOvertakenByOtherCustomersTrialsHoweverTheyEnd) {
+  const std::array changes{Change{"POST", "/v1/confirm", {{"customer", "acme"}}}.with_ticket(site),
+                           Change{"POST", "/v1/confirm", {{"revision", trial}}}.with_ticket(site),
+                           Change{"POST", "/v1/rollback", {{"only", trial}}}.with_ticket(site),
+                           disable("acme").with_ticket(site)};
+  ASSERT_EQ(site.call("POST", "/v1/confirm", {{"revision", try_out_bakery(3)}}).status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/rollback", {{"only", try_out_bakery(4)}}).status, 200);
+  for (const Change& change : changes) EXPECT_EQ(change.send(site).status, 200) << change.path << change.body;
+}
+
+TEST_F(TicketOfATrial, ConfirmsNoTrialThatBeganAfterIt) {
+  const std::array late{Change{"POST", "/v1/confirm", {{"customer", "acme"}}}.with_ticket(site),
+                        Change{"POST", "/v1/confirm"}.with_ticket(site)};
+  ASSERT_EQ(site.call("POST", "/v1/confirm").status, 200);
+  ASSERT_EQ(on_trial(acme(4)).send(site).status, 200);
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    for (const Change& change : late) EXPECT_EQ(change.send(site).body["error"]["code"], "overtaken");
+  }
+}
+
+TEST_F(TicketOfATrial, IsOvertakenByItsConfirmationIfItWouldUndoThat) {
+  const std::array late{apply(acme(2)).with_ticket(site), prune(bakery()).with_ticket(site),
+                        Change{"POST", "/v1/rollback", {{"only", trial}}}.with_ticket(site),
+                        Change{"POST", "/v1/rollback", {{"customer", "acme"}}}.with_ticket(site),
+                        Change{"POST", "/v1/rollback", {{"to", 2}}}.with_ticket(site)};
+  ASSERT_EQ(site.call("POST", "/v1/confirm", {{"revision", trial}}).status, 200);
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    for (const Change& change : late)
+      EXPECT_EQ(change.send(site).body["error"]["code"], "overtaken") << change.path << change.body;
+  }
+}
+
+TEST_F(TicketOfATrial, IsOvertakenByItsRollbackIfItWouldUndoThat) {
+  const Change late = apply(acme(3)).with_ticket(site);
+  ASSERT_EQ(site.call("POST", "/v1/rollback", {{"only", trial}}).status, 200);
+  EXPECT_EQ(late.send(site).body["error"]["code"], "overtaken");
+}
+
 TEST(Ticket, LeavesInItsReceiptWhatALeaderOfTheLastReleaseLooksFor) {
   TestSite site;
   for (const Change& change : {prune(acme(2)), prune(acme(2)), apply(acme(2))}) {

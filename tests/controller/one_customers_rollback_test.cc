@@ -157,6 +157,35 @@ TEST_F(Trials, AreConfirmedOnlyIfItIsClearWhich) {
   EXPECT_EQ(as("portal", "/v1/confirm", Json::object()).body["revision"], second);
 }
 
+TEST_F(Trials, OfAnotherTokenAreNotConfirmedByAnAdminWhoIsTooLateForItsOwn) {
+  const auto confirm = [&](const Json& body) { return as("admin", "/v1/confirm", body).message(); };
+  ASSERT_EQ(
+      as("admin", "/v1/apply?confirm_within_s=3", {{"customers", {customer_config("acme", 1001)}}}).status,
+      200);
+  try_out({customer_config("bank", 2001)}, 3600);
+  site.run_for(10s);
+  EXPECT_THAT(confirm(Json::object()), HasSubstr("has been rolled back"));
+
+  const uint64_t portals = try_out({customer_config("acme", 1002)}, 3600);
+  EXPECT_THAT(confirm({{"customer", "acme"}}), HasSubstr("has been rolled back"));
+
+  for (int i = 0; i < 100; ++i)  // so that the admin's trial leaves the history
+    ASSERT_EQ(site.apply({customer_config("shop", 3000, {{"description", std::to_string(i)}})}).status, 200);
+  EXPECT_THAT(confirm(Json::object()), HasSubstr("no revision of yours"));
+  EXPECT_EQ(as("admin", "/v1/confirm", {{"revision", portals}}).status, 200);
+}
+
+TEST_F(Trials, AreNotConfirmedInPlaceOfOneThatHasLapsedBesideThem) {
+  try_out({customer_config("acme", 1001)}, 3);
+  try_out({customer_config("bank", 2001)});
+  site.run_for(10s);
+  EXPECT_THAT(as("portal", "/v1/confirm", Json::object()).message(), HasSubstr("give its number"));
+  EXPECT_EQ(as("portal", "/v1/confirm", {{"customer", "bank"}}).status, 200);
+
+  const uint64_t later = try_out({customer_config("acme", 1001)});
+  EXPECT_EQ(as("portal", "/v1/confirm", Json::object()).body["revision"], later);
+}
+
 TEST_F(Trials, AProvisionerUndoesOnlyItsOwnChanges) {
   const Json own =
       as("portal", "/v1/apply", {{"customers", {customer_config("bank", 2001)}}}).body["revision"];

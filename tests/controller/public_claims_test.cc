@@ -49,6 +49,28 @@ TEST_F(JoinedSite, TakesNoSilenceForAYes) {
   EXPECT_EQ(give("compared=true", wish).status, 200);
 }
 
+TEST_F(JoinedSite, TakesAComparisonOnlyIfItHasListedThePrefixesEverSince) {
+  const Json wish = online("bank", "198.51.100.0/24");
+  const auto reserve = [&] { return "compared=" + apply({wish}).body["error"].value("reservation", ""); };
+  EXPECT_EQ(code_of(give("dry_run=true", wish)), "uncompared");
+  EXPECT_FALSE(get("/v1/identities").contains("reserved"));
+
+  std::string word = reserve();
+  EXPECT_EQ(get("/v1/identities")["reserved"][0]["public_prefixes"], Json({"198.51.100.0/24"}));
+  EXPECT_EQ(code_of(give(word, online("bank", "192.0.2.0/24"))), "uncompared");
+  run_for(10s);
+  EXPECT_FALSE(get("/v1/identities").contains("reserved"));
+  EXPECT_EQ(code_of(give(word, wish)), "uncompared");
+
+  word = reserve();
+  replace_leader();
+  EXPECT_EQ(code_of(give(word, wish)), "uncompared");
+
+  word = reserve();
+  run_for(60s);  // in which nobody has looked
+  EXPECT_EQ(give(word, wish).status, 200);
+}
+
 TEST_F(JoinedSite, NeedsNoWordForWhatACustomerHas) {
   EXPECT_EQ(apply({online("bank", "203.0.113.0/26")}).status, 200);
   EXPECT_EQ(call("POST", "/v1/tenants/bank/rename", {{"to", "group"}}).status, 200);

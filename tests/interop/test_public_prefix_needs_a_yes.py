@@ -1,6 +1,7 @@
 """A bank in ams has a public prefix, and no border in fra hears its claim. A stranger in fra wants half of it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import yaml
@@ -53,6 +54,14 @@ def test_only_a_client_that_has_asked_the_other_site_gets_a_prefix(fleet):
     assert answer["error"]["code"] == "uncompared"
     assert "overlap" in fleet.apply("fra", online(fleet.fra, "florist", HALF)).stderr
     assert fleet.apply("fra", online(fleet.fra, "florist", FREE)).returncode == 0
+
+
+def test_of_two_tenants_that_ask_at_once_one_gets_a_prefix(fleet):
+    def ask(site, name):
+        return fleet.apply(site.name, online(site, name, FREE)).returncode
+
+    with ThreadPoolExecutor(2) as pool:
+        assert sorted(pool.map(ask, [fleet.ams, fleet.fra], ["bank", "florist"])) == [0, 2]
 
 
 def test_a_fleet_file_that_lacks_a_joined_site_is_no_yes(fleet):

@@ -1,5 +1,7 @@
 #include "cli/configuring/delivery.h"
 
+#include <thread>
+
 #include "cli/configuring/collisions.h"
 #include "cli/configuring/extranets.h"
 #include "cli/sites/fleet.h"
@@ -8,6 +10,8 @@ namespace perch::cli {
 namespace {
 
 constexpr size_t kMaxNamed = 10;
+constexpr auto kLongestWaitForRival = 30s;
+constexpr auto kPauseForRival = 1s;
 
 // A site that has lost its config does not tell them. They are not needed if all is to be replaced.
 Json identities_of_recipient(Client& client, bool may_replace_all) {
@@ -110,6 +114,48 @@ void refuse_if_any(const std::set<std::string>& found, std::string_view advice) 
   give_up(Cause::bad_input, "nothing was changed: {}{}", advice, lines);
 }
 
+// Throws a Failure if another site has any of the prefixes. Returns the first by name that has reserved one.
+std::optional<std::string> find_rival(const Target& target, const std::string& site, const Json& refusal) {
+  const std::optional<Target> fleet = whole_fleet(target);
+  Answers answers = fleet ? get_each(*fleet, "/v1/identities") : Answers{};
+  std::erase_if(answers.missing, [&](const auto& entry) { return entry.first == site; });
+  constexpr std::string_view kRefusal =
+      "its public prefixes cannot be compared with every site's, and nothing was changed; --unchecked goes "
+      "ahead";
+  if (!answers.missing.empty()) give_up(Cause::refused, "{}{}", kRefusal, answers.excuses());
+
+  Identities others(answers.given.begin(), answers.given.end());
+  others.erase(site);
+  auto unknown = refusal.at("joined_borders").get<std::set<std::string>>();
+  for (const auto& [name, identities] : others) {
+    if (!identities.contains("numbering"))
+      unknown.clear();  // it has no config yet, and they may become its own
+    for (const std::string border : identities.value("/numbering/borders"_json_pointer, Json::array()))
+      unknown.erase(border);
+  }
+  if (!unknown.empty())
+    give_up(Cause::refused, "{}\n  your fleet file lacks the site of the border {}", kRefusal,
+            *unknown.begin());
+
+  Identities all = with_held(std::move(others));
+  std::set<std::string> old;
+  find_public_overlaps(all, old);
+  all[site] = {{"customers", refusal.at("customers")}};
+  std::set<std::string> found;
+  find_public_overlaps(all, found);
+  for (const std::string& each : old) found.erase(each);
+  refuse_if_any(found, "it would collide with another site");
+
+  if (!refusal.contains("reservation")) return std::nullopt;
+  for (const auto& [name, identities] : all) {
+    if (!identities.contains("reserved")) continue;
+    const Json theirs{{"customers", identities.at("reserved")}};
+    find_public_overlaps({{site, all.at(site)}, {name, theirs}}, found);
+    if (!found.empty()) return name;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {
@@ -146,36 +192,17 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
   return join_extranets(*fleet, arguments.share_targets, before, after, deliveries);
 }
 
-void compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal) {
-  const std::optional<Target> fleet = whole_fleet(target);
-  Answers answers = fleet ? get_each(*fleet, "/v1/identities") : Answers{};
-  std::erase_if(answers.missing, [&](const auto& entry) { return entry.first == site; });
-  constexpr std::string_view kRefusal =
-      "its public prefixes cannot be compared with every site's, and nothing was changed; --unchecked goes "
-      "ahead";
-  if (!answers.missing.empty()) give_up(Cause::refused, "{}{}", kRefusal, answers.excuses());
-
-  Identities others(answers.given.begin(), answers.given.end());
-  others.erase(site);
-  auto unknown = refusal.at("joined_borders").get<std::set<std::string>>();
-  for (const auto& [name, identities] : others) {
-    if (!identities.contains("numbering"))
-      unknown.clear();  // it has no config yet, and they may become its own
-    for (const std::string border : identities.value("/numbering/borders"_json_pointer, Json::array()))
-      unknown.erase(border);
+// Of two requests that see each other, the one whose site's name sorts later lets its reservation run out.
+std::string compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal) {
+  for (auto waited = 0s;; waited += kPauseForRival) {
+    const std::optional<std::string> rival = find_rival(target, site, refusal);
+    if (!rival) return refusal.value("reservation", "true");
+    if (waited >= kLongestWaitForRival)
+      give_up(Cause::failed, "another tenant asks for these public prefixes in {}; nothing was changed",
+              *rival);
+    std::this_thread::sleep_for(kPauseForRival);
+    if (site < *rival) return "false";
   }
-  if (!unknown.empty())
-    give_up(Cause::refused, "{}\n  your fleet file lacks the site of the border {}", kRefusal,
-            *unknown.begin());
-
-  Identities all = with_held(std::move(others));
-  std::set<std::string> old;
-  find_public_overlaps(all, old);
-  all[site] = {{"customers", refusal.at("customers")}};
-  std::set<std::string> found;
-  find_public_overlaps(all, found);
-  for (const std::string& each : old) found.erase(each);
-  refuse_if_any(found, "it would collide with another site");
 }
 
 }  // namespace perch::cli

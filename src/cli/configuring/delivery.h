@@ -21,7 +21,9 @@ std::vector<Delivery> address(const Arguments& arguments, const std::vector<std:
 // Returns what else must be stored for --share-targets; see extranets.h.
 std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries);
 
-// Makes the comparison for which `site` has asked in that `refusal`, or throws a Failure.
-void compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal);
+// Makes the comparison for which `site` has asked in that `refusal`, or throws a Failure. Returns the value
+// of `compared` for the next try. That is "false" if the try is only to renew the reservation, while a
+// request to another site gives way.
+std::string compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal);
 
 }  // namespace perch::cli

@@ -51,7 +51,7 @@ void print_outcome(const Json& answer, bool dry_run, std::string_view label = {}
 }
 
 // The id lets the site tell a retry of this request from a new one.
-Json submit(Client& client, const Arguments& arguments, const std::string& path, std::string body,
+Json submit(Client& client, const Arguments& arguments, const std::string& path, const std::string& body,
             Query query) {
   std::random_device random;
   query["request_id"] = fmt::format("{:08x}{:08x}", random(), random());
@@ -59,15 +59,34 @@ Json submit(Client& client, const Arguments& arguments, const std::string& path,
   if (arguments.keep_tokens) query["keep_tokens"] = "true";
   if (arguments.confirm_within_s != 0)
     query["confirm_within_s"] = fmt::format("{:.0f}", arguments.confirm_within_s);
-  try {
-    return client.post(path, body, arguments.dry_run, query);
-  } catch (const Failure& failure) {
-    if (failure.code != "uncompared") throw;
-    if (!arguments.unchecked)
-      compare_public_prefixes(arguments.api, client.site().name, Json::parse(failure.details));
+  constexpr int kMostComparisons = 30;
+  for (int comparisons = 0; comparisons < kMostComparisons; ++comparisons) {
+    try {
+      return client.post(path, body, arguments.dry_run, query);
+    } catch (const Failure& failure) {
+      if (failure.code != "uncompared") throw;
+      query["compared"] = arguments.unchecked ? "true"
+                                              : compare_public_prefixes(arguments.api, client.site().name,
+                                                                        Json::parse(failure.details));
+    }
   }
-  query["compared"] = "true";
-  return client.post(path, std::move(body), arguments.dry_run, std::move(query));
+  give_up(Cause::failed,
+          "another tenant keeps asking for these public prefixes in another site; nothing was changed");
+}
+
+// A restore brings back the backup's trials. Its answer tells only of one that has become its own revision.
+void add_other_trials(Client& client, Json& answer) {
+  try {
+    const Json history = client.get("/v1/history");
+    for (const Json& revision : history.at("revisions")) {
+      if (revision.value("confirmation", "") == "awaited" && revision.at("revision") < answer.at("revision"))
+        answer["trials"].push_back(revision.at("revision"));
+    }
+  } catch (const Failure& failure) {
+    fmt::print(stderr,
+               "the backup is restored; see `perch history` for changes that await confirmation: {}\n",
+               failure.message);
+  }
 }
 
 // A site names only the first fault. The rest of the file is tried without that customer, and so on.
@@ -95,7 +114,9 @@ Json submit(Client& client, const Arguments& arguments, const std::string& path,
 Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
                  Query query) {
   try {
-    return submit(client, arguments, path, file.body(), query);
+    Json answer = submit(client, arguments, path, file.body(), query);
+    if (file.document.backup && !arguments.dry_run) add_other_trials(client, answer);
+    return answer;
   } catch (const Failure& failure) {
     if (failure.cause != Cause::bad_input || failure.path == "comment" || failure.details.empty()) throw;
     refuse_with_all_faults(client, path, file, std::move(query), failure);
@@ -105,6 +126,11 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
 void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option,
                   std::string_view label = {}) {
   print_outcome(answer, arguments.dry_run, label);
+  for (const uint64_t trial : answer.value("trials", Json::array())) {
+    fmt::print(
+        "the backup's revision {0} was on trial, and is rolled back unless you run: perch {1}confirm {0}\n",
+        trial, site_option);
+  }
   if (answer.value("confirmation", "") != "awaited") return;
   const std::string threat = arguments.confirm_within_s == 0
                                  ? "the backup's latest change was on trial, and is rolled back"

@@ -124,7 +124,8 @@ bool attend(const Route& route, const Call& call, Reply& reply) {
   if (!answer) answer = route.handler(call);
   if (!answer) return false;
   if (changes && answer->status == 200) {
-    call.leader.receipts.add(*ticket, request, *answer, version_of(call.leader.catalog) != version);
+    call.leader.receipts.add(*ticket, request, *answer, version_of(call.leader.catalog) != version,
+                             call.found_subjects);
     note_change(call.leader);
   }
   answer_and_audit(call, route.needs, std::move(*answer), std::move(reply));

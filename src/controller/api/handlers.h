@@ -12,6 +12,8 @@ struct Call {
   const Request& request;
   std::vector<std::string> names;  // what stood for each * in the route
   Duration waited{};
+  // For its receipt. The handler of a request about an earlier revision puts that revision's here.
+  mutable Subjects found_subjects{};
 
   [[nodiscard]] Cell& cell() const { return leader.cell; }
   [[nodiscard]] std::string argument(const std::string& key) const;

@@ -1,13 +1,12 @@
 // The requests that read and change config, its history and its backups.
 
-#include <fmt/ranges.h>
-
 #include "config/one_line.h"
 #include "config/secrets.h"
 #include "config/text.h"
 #include "controller/api/backup.h"
 #include "controller/api/handlers.h"
 #include "controller/api/history_views.h"
+#include "controller/api/trial_meant.h"
 #include "controller/api/views.h"
 #include "controller/catalog/renaming.h"
 #include "controller/catalog/rollback.h"
@@ -37,6 +36,7 @@ using Flags = std::initializer_list<std::string_view>;
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_arguments(const Call& call, Flags own_flags = {}) {
   for (const auto& [key, value] : call.request.query) {
+    if (key == "compared" && parse_ticket(value)) continue;  // a reservation
     if (key == "dry_run" || key == "diff" || key == "keep_tokens" || key == "compared" ||
         std::ranges::count(own_flags, key) != 0) {
       if (value != "true" && value != "false") return invalid({key, "must be true or false"});
@@ -76,8 +76,8 @@ Answer submit(const Call& call, Edit edit, const char* action,
   edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
   // What a trial has given up is among the site's identities still, so its way back stays open.
   if (!edit.only_compares && !edit.renames_tenant && !edit.only_ends_trials) {
-    const auto claims = call.leader.public_claims.check(*edit.document, call.flag("compared"),
-                                                        call.cell().now() - call.waited);
+    const auto claims =
+        call.leader.public_claims.check(*edit.document, call.request, call.cell().now() - call.waited);
     if (!claims) return std::nullopt;
     if (!*claims) return claims->error();
   }
@@ -135,9 +135,11 @@ struct WayBack {
   std::optional<Extent> extent;
 };
 
-Result<WayBack, Response> way_back_from_revision(const History& history, Revision only) {
+Result<WayBack, Response> way_back_from_revision(const Call& call, Revision only) {
+  const History& history = call.leader.catalog.history();
   const RevisionRecord* record = history.find(only);
   if (record == nullptr) return not_found(fmt::format("revision {} is not in the history", raw(only)));
+  call.found_subjects = subjects_of(*record);
   const WayBack way{Revision{raw(only) - 1}, Extent::of(*record)};
   if (const auto undone = undone_by_rollback(history, way.to, way.extent); undone.size() > 1) {
     return conflict(
@@ -173,26 +175,10 @@ Result<WayBack, Response> way_back_in(const Call& call, const Json& body) {
   const auto customer = customer_in(body);
   if (!to || !only || !customer) return !to ? to.error() : !only ? only.error() : customer.error();
   if (*only && (*to || *customer)) return invalid({"only", "cannot go with `to` or `customer`"});
-  if (*only) return way_back_from_revision(call.leader.catalog.history(), **only);
+  if (*only) return way_back_from_revision(call, **only);
   if (*customer) return way_back_for_customer(call, **customer, *to);
   if (!*to) return invalid({"to", "is required"});
   return WayBack{**to};
-}
-
-// The latest, among the caller's own unless it is an admin or has none. Other trials that it might mean are
-// put into `rivals`.
-const RevisionRecord* latest_trial(const History& history, const Principal& caller,
-                                   std::vector<uint64_t>& rivals) {
-  const RevisionRecord* own = nullptr;
-  const RevisionRecord* any = nullptr;
-  for (const auto& [revision, record] : history.revisions()) {
-    if (record.trial == Trial::none) continue;
-    any = &record;
-    if (caller.access != Access::admin && record.signature.author != caller.name) continue;
-    if (own != nullptr && own->trial == Trial::open) rivals.push_back(raw(own->revision));
-    own = &record;
-  }
-  return own != nullptr ? own : any;
 }
 
 // By name. They never change, so another thread may read them.
@@ -331,20 +317,22 @@ Answer list_identities(const Call& call) {
   std::vector<std::function<std::optional<Changes>()>> on_trial;
   for (const auto& [trial, open] : catalog.history().trials())
     on_trial.push_back(catalog.history().changes_in(*catalog.history().find(trial)));
-  Response response = deferred([site = call.cell().site, records = stored_customers(call.cell()),
-                                held = std::move(held), on_trial = std::move(on_trial)] {
-    Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
-    if (site) view["numbering"] = numbering_view(*site);
-    for (const auto& [id, record] : records) view["customers"].push_back(identity_view(record->config));
-    for (const auto& find_changes : on_trial) {
-      const Changes changes = find_changes().value_or(Changes{});
-      if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
-      for (const auto& change : changes.customers) {
-        if (change.before) view["held"].push_back(identity_view(change.before->config));
-      }
-    }
-    return view;
-  });
+  Response response =
+      deferred([site = call.cell().site, records = stored_customers(call.cell()), held = std::move(held),
+                on_trial = std::move(on_trial), reserved = call.leader.public_claims.list_reservations()] {
+        Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
+        if (!reserved.empty()) view["reserved"] = reserved;
+        if (site) view["numbering"] = numbering_view(*site);
+        for (const auto& [id, record] : records) view["customers"].push_back(identity_view(record->config));
+        for (const auto& find_changes : on_trial) {
+          const Changes changes = find_changes().value_or(Changes{});
+          if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
+          for (const auto& change : changes.customers) {
+            if (change.before) view["held"].push_back(identity_view(change.before->config));
+          }
+        }
+        return view;
+      });
   response.is_bulky = !catalog.history().trials().empty();
   return response;
 }
@@ -467,17 +455,16 @@ Answer confirm(const Call& call) {
 
   History& history = call.leader.catalog.history();
   const Principal& caller = call.request.caller;
-  std::vector<uint64_t> rivals;
-  const RevisionRecord* trial = *named      ? history.find(**named)
-                                : *customer ? last_change_of(history, **customer)
-                                            : latest_trial(history, caller, rivals);
-  if (!trial || trial->trial == Trial::none)
-    return conflict("no such revision awaits confirmation; see `perch history`");
+  const auto meant = trial_meant(history, caller, *named, *customer);
+  if (!meant) return conflict(meant.error().message);
+  const RevisionRecord* trial = *meant;
   const Revision revision = trial->revision;
-  if (!rivals.empty()) {
-    return conflict(fmt::format("this could mean revision {} or {}; give its number, or --customer",
-                                fmt::join(rivals, ", "), raw(revision)));
+  if (const auto ticket = parse_ticket(call.argument("ticket")); ticket && !*named) {
+    if (const Result<> in_order = call.leader.receipts.check_order(*ticket, {trial_subject(revision)});
+        !in_order)
+      return overtaken(in_order.error().message);
   }
+  call.found_subjects = subjects_of(*trial);
   if (caller.access != Access::admin && trial->signature.author != caller.name)
     return forbidden(fmt::format("token {} may confirm only its own revisions", caller.name));
   if (history.trials().contains(revision)) {

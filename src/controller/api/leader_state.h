@@ -55,7 +55,7 @@ class LeaderState {
   RateLimits rate_limits;
   Queries queries;
   Scrapes scrapes{cell, rate_limits, queries, catalog.last_counts()};
-  PublicClaims public_claims{cell, queries};
+  PublicClaims public_claims{cell, queries, generation};
   Tokens tokens;
   Audit audit;
   Receipts receipts;

@@ -3,12 +3,15 @@
 #include "bgp/tenant_mark.h"
 #include "config/internet.h"
 #include "config/text.h"
+#include "controller/api/receipts.h"
 
 namespace perch::controller {
 namespace {
 
 constexpr Duration kLongestSurvey = 2s;
-constexpr Duration kKeptFor = 10s;  // longer than a request waits
+constexpr Duration kKeptFor = 10s;              // longer than a request waits
+constexpr Duration kReservationListedFor = 5s;  // so long may a client that has given up hold up another
+constexpr size_t kMostOldReservations = 64;
 constexpr unsigned kRowsInAPage = 500;
 
 using Wish = std::pair<Prefix, const config::Customer*>;
@@ -50,24 +53,16 @@ Prefix space_of(const std::vector<Wish>& wishes) {
   return space.network();
 }
 
-std::optional<Response> ask_for_comparison(const config::Site* site, const Wishes& wishes) {
-  if (wishes.empty() || !has_backbone(site)) return std::nullopt;
-  Json details{{"customers", Json::array()}, {"joined_borders", Json::array()}};
+Json customers_view(const Wishes& wishes) {
+  Json customers = Json::array();
   for (const auto& [family, of_family] : wishes) {
     for (const auto& [prefix, customer] : of_family) {
-      details["customers"].push_back({{"name", customer->name},
-                                      {"tenant", customer->tenant_or_name()},
-                                      {"public_prefixes", {to_string(prefix)}}});
+      customers.push_back({{"name", customer->name},
+                           {"tenant", customer->tenant_or_name()},
+                           {"public_prefixes", {to_string(prefix)}}});
     }
   }
-  for (const config::BorderPeer& peer : site->borders->peers) {
-    if (peer.role == config::PeerRole::site) details["joined_borders"].push_back(to_string(peer.address));
-  }
-  return uncompared(
-      fmt::format("this site cannot tell that no other has {}, as a holder that is down claims nothing; use "
-                  "`perch`, or compare with each other site's /v1/identities and add compared=true",
-                  wishes.begin()->second.front().first),
-      std::move(details));
+  return customers;
 }
 
 std::string text_in(const Json& object, const char* key) {
@@ -77,8 +72,8 @@ std::string text_in(const Json& object, const char* key) {
 
 }  // namespace
 
-std::optional<PublicClaims::Verdict> PublicClaims::check(const config::Document& document, bool is_compared,
-                                                         Time arrived_at) {
+std::optional<PublicClaims::Verdict> PublicClaims::check(const config::Document& document,
+                                                         const Request& request, Time arrived_at) {
   surveys_.remove_if([&](const auto& survey) { return survey->began_at + kKeptFor < cell_.now(); });
   bool is_complete = true;
   const Wishes all = new_prefixes(document, cell_);
@@ -95,8 +90,48 @@ std::optional<PublicClaims::Verdict> PublicClaims::check(const config::Document&
   }
   if (!is_complete) return std::nullopt;
   const config::Site* site = document.site ? &*document.site : cell_.site.get();
-  const auto refusal = is_compared ? std::nullopt : ask_for_comparison(site, all);
-  return refusal ? Verdict(*refusal) : Verdict(Ok{});
+  if (all.empty() || !has_backbone(site)) return Verdict(Ok{});
+  return require_word(*site, customers_view(all), request);
+}
+
+PublicClaims::Verdict PublicClaims::require_word(const config::Site& site, Json customers,
+                                                 const Request& request) {
+  const auto argument = [&](const char* key) {
+    return request.query.contains(key) ? request.query.at(key) : "";
+  };
+  const std::string word = argument("compared");
+  const auto reserved = reservations_.find(parse_ticket(word).value_or(Ticket{}));
+  if (word == "true" || (reserved != reservations_.end() && reserved->second.customers == customers))
+    return Ok{};
+
+  const std::string prefix = customers.front().at("public_prefixes").front();
+  Json details{{"customers", customers}, {"joined_borders", Json::array()}};
+  for (const config::BorderPeer& peer : site.borders->peers) {
+    if (peer.role == config::PeerRole::site) details["joined_borders"].push_back(to_string(peer.address));
+  }
+  if (argument("dry_run") != "true") {
+    if (reservations_.size() > kMostOldReservations) end_old_reservations();
+    ++last_id_.number;
+    reservations_[last_id_] = {std::move(customers), cell_.now() + kReservationListedFor};
+    details["reservation"] = to_string(last_id_);
+  }
+  return uncompared(
+      fmt::format("this site cannot tell that no other has {}, as a holder that is down claims nothing; use "
+                  "`perch`, or compare with each other site's /v1/identities and add compared={}",
+                  prefix, details.value("reservation", "true")),
+      details);
+}
+
+void PublicClaims::end_old_reservations() {
+  std::erase_if(reservations_, [&](const auto& entry) { return entry.second.listed_until <= cell_.now(); });
+}
+
+Json PublicClaims::list_reservations() {
+  end_old_reservations();
+  Json all = Json::array();
+  for (const auto& [id, reservation] : reservations_)
+    all.insert(all.end(), reservation.customers.begin(), reservation.customers.end());
+  return all;
 }
 
 const PublicClaims::Survey& PublicClaims::survey_of(const Prefix& space, Time since) {

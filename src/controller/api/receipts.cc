@@ -35,7 +35,9 @@ std::optional<std::string> answer_for(const ReceiptRecord& receipt, const Reques
 
 size_t size_of(const ReceiptRecord& receipt) {
   size_t bytes = receipt.request.size() + receipt.answer.size();
-  for (const std::string& subject : receipt.subjects) bytes += subject.size();
+  for (const Subjects* subjects : {&receipt.subjects, &receipt.further_subjects}) {
+    for (const std::string& subject : *subjects) bytes += subject.size();
+  }
   return bytes;
 }
 
@@ -96,9 +98,12 @@ Result<> Receipts::check_order(Ticket ticket, const Subjects& subjects) const {
   return Ok{};
 }
 
-void Receipts::add(Ticket ticket, const Request& request, const Response& response, bool changed_config) {
+void Receipts::add(Ticket ticket, const Request& request, const Response& response, bool changed_config,
+                   const Subjects& found) {
   ReceiptRecord receipt{ticket, request.caller.name, outline_of(request)};
-  scope_of(request).write_to(receipt, changed_config);
+  Scope scope = scope_of(request);
+  scope.noted.insert(scope.noted.end(), found.begin(), found.end());
+  scope.write_to(receipt, changed_config);
   receipt.answer = with_digest(response.render ? response.brief() : response.body, request);
   ledger_.put(keys::receipt(receipt.ticket, receipt.by), receipt);
   remember(std::move(receipt));

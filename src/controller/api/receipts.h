@@ -35,7 +35,9 @@ class Receipts {
   // Fails if a later ticket's receipt has one of these.
   [[nodiscard]] Result<> check_order(Ticket ticket, const Subjects& subjects) const;
 
-  void add(Ticket ticket, const Request& request, const Response& response, bool changed_config = false);
+  // `found` is what the request has turned out to be about, beside what it names.
+  void add(Ticket ticket, const Request& request, const Response& response, bool changed_config = false,
+           const Subjects& found = {});
 
  private:
   void remember(ReceiptRecord receipt);

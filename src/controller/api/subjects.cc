@@ -78,6 +78,12 @@ Subjects overtaking_subjects(const ReceiptRecord& receipt) {
   Subjects subjects = receipt.subjects;
   for (const std::string& spared : receipt.spared_subjects) std::erase(subjects, spared);
   subjects.insert(subjects.end(), receipt.further_subjects.begin(), receipt.further_subjects.end());
+  // It is taken from the answer, so that the receipts of earlier releases have it too.
+  if (receipt.answer.find("awaited") == std::string::npos) return subjects;
+  const Json answer = Json::parse(receipt.answer, nullptr, /*allow_exceptions=*/false);
+  if (answer.contains("confirmation") && answer.contains("revision") &&
+      answer["revision"].is_number_unsigned())
+    subjects.push_back(trial_subject(Revision{answer["revision"].get<uint64_t>()}));
   return subjects;
 }
 
@@ -91,6 +97,9 @@ Scope scope_of(const Request& request) {
   if (kind == "rollback") {
     if (Subjects named = named_in(request, "customer", "customer").named; !named.empty())
       return of_customers(std::move(named));
+    // It is about what that revision has changed, which only its handler knows.
+    if (const auto body = object_in(request); body && body->contains("only"))
+      return {.if_changed = {kSomeConfig}, .crossed_by = {kAllConfig}, .listed = {kAllConfig, kSomeConfig}};
   }
   if (kind == "rollback" || kind == "restore" || kind == "tenants" || kind == "borders") {
     return {.named = {kAllConfig},
@@ -98,12 +107,9 @@ Scope scope_of(const Request& request) {
             .crossed_by = {kSomeConfig, kConfirmation},
             .listed = {kAllConfig, kSomeConfig}};
   }
-  if (kind == "confirm") {
-    return {.if_changed = {kAllConfig, kSomeConfig},
-            .crossed_by = {kSomeConfig},
-            .noted = {kConfirmation},
-            .listed = {kAllConfig, kSomeConfig}};
-  }
+  // A late confirmation can undo nothing. Its handler sees to it that it keeps no later trial.
+  if (kind == "confirm")
+    return {.if_changed = {kSomeConfig}, .noted = {kConfirmation}, .listed = {kAllConfig, kSomeConfig}};
   if (kind == "site") return of_site();
   if (kind == "customers" && (verb.empty() || verb == "disable" || verb == "enable"))
     return config::is_border_name(name) ? of_border(name) : of_customers({customer(name)});
@@ -118,12 +124,19 @@ Scope scope_of(const Request& request) {
   return only(kEverything);
 }
 
-Subjects undone_by(const RevisionRecord& revision) {
+Subjects subjects_of(const RevisionRecord& revision) {
   Subjects subjects;
   for (const auto* names : {&revision.created, &revision.changed, &revision.deleted})
     std::ranges::transform(*names, std::back_inserter(subjects), customer);
-  if (!subjects.empty()) subjects.emplace_back(kEveryCustomer);
   if (revision.site != "unchanged") subjects.emplace_back(kSite);
+  return subjects;
+}
+
+std::string trial_subject(Revision trial) { return fmt::format("the trial of revision {}", raw(trial)); }
+
+Subjects undone_by(const RevisionRecord& revision) {
+  Subjects subjects = subjects_of(revision);
+  if (!subjects.empty() && subjects.front() != kSite) subjects.emplace_back(kEveryCustomer);
   return subjects;
 }
 

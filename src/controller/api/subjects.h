@@ -38,6 +38,12 @@ Scope scope_of(const Request& request);
 // Crosses every receipt, and is crossed by every one.
 inline constexpr char kEverything[] = "the whole site";
 
+// The customers that a revision has changed, and the site's config if it has changed that.
+Subjects subjects_of(const RevisionRecord& revision);
+
+// The receipt of the request that has put a revision on trial overtakes by this.
+std::string trial_subject(Revision trial);
+
 // What a request that changed nothing may have asked for, and `revision` would undo. A prune, a rollback or a
 // restore does not name what it changes, so only its revision can tell.
 Subjects undone_by(const RevisionRecord& revision);
