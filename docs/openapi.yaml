@@ -230,7 +230,7 @@ paths:
       parameters:
         - {name: node, in: query, schema: *text, description: With any part on this node}
         - {name: search, in: query, schema: *text, description: "Part of a name or description; a VNI, AS, route target or RD; or the address or prefix of a circuit, a switch or a sandbox"}
-        - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow, a standby gate or a session"}
+        - {name: troubled, in: query, schema: *flag, description: "Only those that lack an owner, a shadow, a standby gate or a session, or whose circuits are all disabled"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1}, description: All unless given}
         - &after {name: after, in: query, schema: *text, description: The `next` of the page before}
       responses:
@@ -805,7 +805,7 @@ components:
         routes: *count
         moving: *count
         numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text, borders: *names, internet_targets: *names}}
-        patch: {type: object, required: [by, note], properties: {by: *text, note: *text}}
+        patch: {type: object, required: [by, note], properties: {by: *text, note: *text, is_silent: {type: boolean, description: "It has not been heard for 10 s, and still has its claim"}}}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
     Identities:
       type: object
@@ -883,7 +883,7 @@ components:
     PatchReport:
       type: object
       properties:
-        outcome: {enum: [running, finished, racks_finished, window_ended, told_to_stop, failed, killed]}
+        outcome: {enum: [running, finished, racks_finished, window_ended, told_to_stop, failed, killed, not_begun]}
         reason: *text
         run: {type: integer, description: "From 1. The lists and figures are of this run and the earlier ones"}
         by: *text
@@ -893,6 +893,7 @@ components:
         patched: *names
         left: *names
         out_of_service: *names
+        roles_left_out: *names
         unchecked: *names
         waves: *count
         longest_wave_s: *number
@@ -1007,6 +1008,7 @@ components:
         id: *count
         revision: *count
         revision_in_effect: *count
+        is_disabled: {type: boolean, description: All its circuits are disabled}
         state: {enum: [unplaced, starting, serving, recovering, down, waiting, unknown]}
         protected: *flag
         protected_as_site_allows: *flag

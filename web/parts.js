@@ -39,7 +39,7 @@ export const customerApi = (name) => `/v1/customers/${encodeURIComponent(name)}`
 export const statusOf = (site) => feed(site, "/v1/status");
 export const userOf = (site) => feed(site, "/v1/whoami", { interval: 3000 });
 export const seesSite = (site) => (userOf(site).data?.role ?? "customer") !== "customer";
-export const mayOperate = (site) => ["operator", "admin"].includes(userOf(site).data?.role);
+export const mayOperate = (site) => ["operator", "admin"].includes(userOf(site).data?.role) && userOf(site).error?.code !== "unauthenticated";
 
 // What was last heard is never passed off as the verdict.
 export function verdictOf(site) {
@@ -96,9 +96,9 @@ export const pager = (view, next) => (next || view.arguments.after) && html`<nav
   ${view.arguments.after && html`<a href="${withArguments(view, { after: "" })}">First page</a>`}
   ${next && html`<a rel="next" href="${withArguments(view, { after: next })}">Next page →</a>`}</nav>`;
 
-export const when = (ageS, unixMs) => html`${time(unixMs)} <small>${ago(ageS)}</small>`;
+export const when = (ageS, unixMs) => html`${time(unixMs)} <small class="ago">${ago(ageS)}</small>`;
 
-export const eventTable = (site, events) => table([...events].reverse(), {
+export const eventTable = (site, events, none = "There are no such events.") => table([...events].reverse(), {
   When: (event) => when(event.age_s, event.unix_ms),
   Event: (event) => badge(event.kind),
   Customer: (event) => customerLink(site, event.customer),
@@ -107,7 +107,7 @@ export const eventTable = (site, events) => table([...events].reverse(), {
   Cause: (event) => event.cause,
   "#Took": (event) => event.duration_s !== undefined && duration(event.duration_s),
   "#Paused": (event) => event.pause_s !== undefined && duration(event.pause_s),
-}, "There are no such events.");
+}, none);
 
 export const moveTable = (site, moves) => table(moves, {
   Customer: (move) => customerLink(site, move.customer),

@@ -80,6 +80,9 @@ void print_nodes(const Layout& layout, uint32_t lab, const fs::path& context) {
   say("  export PERCH_CONFIG={}", context.string());
   say("  {0} status && {0} drain {1}host-0", (fs::path(".") / perch).string(),
       layout.fleet().sites > 1 ? "site-0/" : "");
+  say("\nThe web page is on port {} of each controller, by HTTPS; sign in with that file. docs/web.md says "
+      "how a browser comes to trust it.",
+      security::kApiPort);
 }
 
 int play_and_judge(const Plan& plan, const Layout& layout, Venue venue, const Options& options,

@@ -74,7 +74,8 @@ class Syntax : public CommandLine {
     add_filter(add("find", find, "List the customers that match, in whatever site; exits 1 if none does",
                    "find acme"),
                "search",
-               "Part of a name or description; a VNI, AS, route target or RD; or the address or prefix of a "
+               "Part of a name, a circuit's name or a description; a VNI, AS, route target or RD; or the "
+               "address or prefix of a "
                "circuit, a switch or a sandbox")
         ->required();
     add("check", check,
@@ -178,7 +179,7 @@ class Syntax : public CommandLine {
     add_filter(listing, "--node", "Only those with a part on this node");
     listing.add_flag_callback(
         "--troubled", [this] { arguments_.filters["troubled"] = "true"; },
-        "Only those that lack an owner, a shadow, a standby gate or a session");
+        "Only those that lack an owner, a shadow, a standby gate, a session or any enabled circuit");
     with_customer(
         add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
     add(get, "borders", get_borders, "List the borders and where they run", "get borders");

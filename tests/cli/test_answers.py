@@ -321,3 +321,11 @@ def test_a_confirm_whose_outcome_is_unknown_is_safe_to_repeat_only_with_its_numb
     perch = perch_for(controller(UNKNOWN))
     assert "revision's number" in perch("confirm", exits=1).stderr
     assert "safe to repeat" in perch("confirm", "3", exits=1).stderr
+
+
+def test_a_leader_that_overlooks_part_of_a_question_gives_no_wrong_answer(perch_for, controller):
+    leader = {"name": "c", "leader": True, "build": "0.2.1+0"}
+    perch = perch_for(controller((200, {"nodes": [leader], "customers": [], "revisions": []})))
+    assert "leave out --customer" in perch("history", "--customer", "acme", exits=1).stderr
+    said = perch("find", "AS65001", exits=1).stderr
+    assert "finds only names" in said and "no customer matches" not in said

@@ -218,3 +218,53 @@ def test_a_resume_repeats_a_failed_check_before_it_touches_another_site(
     perch(*night, "--rack", "fra/io-1", exits=1)
     said = perch(*night, "--resume", exits=1).stderr
     assert not list(sites["ams"].folder.iterdir()) and "fra: the check of io-1 exited" in said
+
+
+def test_a_resume_repeats_every_failed_check_before_any_site_goes_on(
+        keys: Path, controller: Any, tmp_path: Path) -> None:  # noqa: F811
+    (entry,) = yaml.safe_load((keys / "admin.yaml").read_text())["sites"]
+    sites = {name: Site(tmp_path / name) for name in ("ams", "fra")}
+    for played in sites.values():
+        played.folder.mkdir()
+    (tmp_path / "fleet.yaml").write_text(yaml.safe_dump(
+        {"sites": [entry | {"name": name, "api": [controller(played.answer)]} for name, played in sites.items()]}))
+    perch = Perch(tmp_path / "fleet.yaml")
+    night = "patch", "--log", tmp_path / "log", "--run", f"echo >>{tmp_path}/{{site}}/{{node}}", "--check"
+    perch(*night, "false", "--rack", "fra/io-1", exits=1)
+    perch(*night, "sleep 2; false", "--resume", "--sites-at-once", "2", exits=1)
+    assert not list(sites["ams"].folder.iterdir())
+
+    perch("--site", "ams", *night, "false", "--resume", exits=1)
+    perch(*night, "test {site} = ams", "--resume", exits=1)
+    assert [played.restarts("io-0") + played.restarts("io-1") for played in sites.values()] == [1, 1]
+    perch(*night, "true", "--resume", "--sites-at-once", "2")
+    assert [played.restarts(node) for played in sites.values() for node in ("io-0", "io-1")] == [1] * 4
+
+
+def test_a_resume_for_another_role_forgets_neither_a_failed_check_nor_the_nodes_that_are_left(site: Site) -> None:  # noqa: F811
+    site.patch("--check", "false", exits=1)
+    assert report_of(site.patch("--resume", "--only", "host", "--check", "false", "--json", exits=1))["unchecked"] == ["io-0"]
+    report = report_of(site.patch("--resume", "--only", "host", "--check", "true", "--json"))
+    assert (report["outcome"], report["left"], report["unchecked"]) == ("racks_finished", ["io-1"], [])
+    assert [step["node"] for step in json.loads(site.patch("--resume", "--dry-run", "--json").stdout)["steps"]] == ["io-1"]
+
+
+def test_the_report_names_the_roles_that_were_left_out(site: Site) -> None:  # noqa: F811
+    node = site.node
+    site.node = lambda name: node(name) | ({"role": "host"} if name == "io-1" else {})
+    assert "roles left out: host" in site.patch("--only", "io").stdout
+
+
+def test_a_wave_that_may_take_for_ever_fits_no_window(site: Site) -> None:  # noqa: F811
+    assert "--wave-time" in site.patch("--until", "+1h", "--timeout", "0", exits=3).stderr
+    assert site.restarts("io-0") == 0
+
+
+def test_no_way_back_begins_to_a_release_that_takes_fewer_border_peers(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    config = {"config": {"borders": {"peers": [{"address": f"10.1.0.{i}"} for i in range(129)]}}}
+    site.perch = perch_for(controller(lambda target: (200, config) if target == "/v1/site" else site.answer(target)))
+    way_back = "--to", "perchd 0.2.1+0 (formats 4-5)", "--dry-run"
+    assert "takes 128 borders.peers" in site.patch(*way_back, exits=1).stderr
+    config["config"]["borders"]["peers"].pop()
+    site.patch(*way_back)

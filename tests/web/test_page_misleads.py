@@ -242,3 +242,80 @@ def test_the_routes_search_button_fits_a_phone(page):
     button = page.find(".filters button").rect
     page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     assert button["x"] + button["width"] <= phone["width"]
+
+
+def amend_answers(page, path, changes):
+    """Until it is reloaded, the page hears these beside what the site answers. For what takes a fault to bring about."""
+    page.driver.execute_script("""
+        const [path, changes] = arguments, real = window.fetch;
+        window.fetch = async (url, options) => {
+          const response = await real(url, options);
+          return url.includes(path) ? Response.json({ ...await response.json(), ...changes }) : response;
+        };""", path, changes)
+
+
+def test_a_patch_that_has_fallen_silent_is_not_said_to_be_patching(page):
+    amend_answers(page, "/v1/status", {"patch": {"by": "admin", "note": "tonight", "is_silent": True}})
+    page.sees("has stopped", "#health")
+    assert "patching" not in page.texts("#health")[0]
+
+
+def test_counts_that_may_lack_packets_say_so(page):
+    amend_answers(page, "/show/circuits", {"gap_time_ms": 1_800_000_000_000})
+    page.go("/site/site-0/customer/branch-0/circuits")
+    page.sees("Counts may lack packets from just before 2027")
+
+
+def test_a_node_that_is_not_heard_has_no_rate(page):
+    amend_answers(page, "/v1/nodes/host-1", {"state": "gone", "packets_per_s": 0})
+    page.go("/site/site-0/node/host-1")
+    page.sees("Packets –", ".plot")
+
+
+@pytest.mark.parametrize("query, said", [("customer=BRANCH-3", "no such customer"), ("node=HOST-1", "no such node"),
+                                         ("kind=node+down", "of these kinds: ")])
+def test_a_filter_of_events_that_names_nothing_says_so(page, query, said):
+    page.go(f"/site/site-0/events?{query}")
+    page.sees(said, ".note")
+
+
+def test_a_search_takes_a_site_in_capitals_and_a_circuits_name(page, site):
+    circuit = site("GET", "/v1/customers/branch-0")["config"]["circuits"][0]["name"]
+    assert "branch-0" in search(page, f"SITE-0/{circuit}")
+
+
+def test_a_token_that_has_ended_finds_no_empty_site_and_has_no_buttons(page, site):
+    page.sign_out()
+    page.type("token", site.new_token("leaver", "operator"))
+    page.find("[data-action=drain]")
+    site("DELETE", "/v1/tokens/leaver")
+    eventually(lambda: not page.texts("[data-action=drain]"))
+    page.go("/customers")
+    page.sees("unauthenticated", "#customers")
+    assert "Customers: unknown" in page.texts("#customers")[0] and "No customer matches" not in page.texts("#customers")[0]
+
+
+def test_disabled_circuits_keep_their_rows_and_their_customer_is_not_called_serving(page, site):
+    circuits = [{"name": name, "vni": 770 + i, "switches": ["127.0.0.1"], "addresses": [f"198.18.{i}.1/30"]}
+                for i, name in enumerate(["east", "west"])]
+    site("POST", "/v1/apply", {"customers": [{"name": "idle", "circuits": circuits}]})
+    try:
+        site("POST", "/v1/customers/idle/disable", {"circuit": "east"})
+        page.go("/site/site-0/customer/idle/circuits")
+        page.sees("disabled", "td .badge")
+        assert page.texts("td:first-child a") == ["east", "west", "core"]
+        site("POST", "/v1/customers/idle/disable", {"circuit": "west"})
+        page.sees("disabled", "h2 .badge")
+    finally:
+        site("DELETE", "/v1/customers/idle")
+
+
+def test_an_age_is_not_broken_over_lines_on_a_phone(page):
+    page.driver.set_window_size(375, 800)
+    try:
+        page.go("/site/site-0/events")
+        page.sees(" ago", "td small")
+        lines = "return [...document.querySelectorAll('td:first-child small')].map((each) => each.getClientRects().length)"
+        assert set(page.driver.execute_script(lines)) == {1}
+    finally:
+        page.driver.set_window_size(1400, 1150)

@@ -1,5 +1,5 @@
 import { feed, query } from "../feeds.js";
-import { duration, number, scaled, sum, time } from "../format.js";
+import { byName, duration, number, scaled, sum, time } from "../format.js";
 import { html } from "../html.js";
 import { badge, crumbs, customerApi, dropTable, figures, isBorder, moveTable, nodeLink, note, pager, panel, seesSite, table, url, when,
          withArguments } from "../parts.js";
@@ -135,7 +135,10 @@ function circuitTraffic(subject, name) {
     ${panel(`Packets from ${name}`, source, () => plot("pps", { Received: rate("packets"), Dropped: rate("dropped") }))}</div>`;
 }
 
-const circuits = (subject) => html`${subject.view.arguments.circuit && circuitTraffic(subject, subject.view.arguments.circuit)}${panel("Circuits", circuitsOf(subject), (data) => table(data.circuits, {
+// The site lists disabled circuits last. A row must not move when it is disabled, or another's button takes its place.
+const inFixedOrder = (a, b) => (a.name === "core") - (b.name === "core") || byName(a, b);
+
+const circuits = (subject) => html`${subject.view.arguments.circuit && circuitTraffic(subject, subject.view.arguments.circuit)}${panel("Circuits", circuitsOf(subject), (data) => [table([...data.circuits].sort(inFixedOrder), {
   Circuit: (circuit) => circuitCell(subject, circuit),
   "#VNI": (circuit) => circuit.vni,
   VLAN: (circuit) => [circuit.vlan, circuit.inner_vlan].filter(Boolean).join("."),
@@ -146,7 +149,7 @@ const circuits = (subject) => html`${subject.view.arguments.circuit && circuitTr
   "#Dropped": (circuit) => number(dropped(circuit)),
   "Counted since": (circuit) => !circuit.disabled && time(circuit.discontinuity_time_ms),
   "": ({ name, disabled }) => name !== "core" && commandButton(subject.site, subject.name, disabled ? "enable" : "disable", "circuit", name),
-}))}${panel("Drops", circuitsOf(subject), (data) => dropTable(data.drops))}`;
+}), data.gap_time_ms && note(`Counts may lack packets from just before ${time(data.gap_time_ms)}.`)])}${panel("Drops", circuitsOf(subject), (data) => dropTable(data.drops))}`;
 
 function nextHop(hop) {
   if (hop.kind === "backbone") return html`${code(hop.address)}&nbsp;<small>label&nbsp;${hop.label}</small>`;
@@ -201,7 +204,7 @@ function summary(site, customer) {
     Gate: node(customer.gate),
     Standby: node(customer.standby),
     "Revision in effect": html`${customer.revision_in_effect}<small> of ${customer.revision} stored</small>`,
-  })}${customer.problem && note(customer.problem)}${customer.move && moveTable(site, [customer.move])}`;
+  })}${customer.is_disabled && note("All its circuits are disabled, so its own routers have no sessions.")}${customer.problem && note(customer.problem)}${customer.move && moveTable(site, [customer.move])}`;
 }
 
 export function customerView(view, site, name) {

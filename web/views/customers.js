@@ -5,12 +5,16 @@ import { feed, query } from "../feeds.js";
 import { sites } from "../fleet.js";
 import { number, scaled, sum } from "../format.js";
 import { html } from "../html.js";
-import { badge, customerLink, nodeLink, note, pager, share, siteLink, table, url, withArguments } from "../parts.js";
+import { absence, badge, customerLink, nodeLink, note, pager, share, siteLink, table, url, withArguments } from "../parts.js";
 import { nodesOf } from "./site.js";
 
 export const PAGE = 50;
 
-export const stateOf = (customer) => (customer.state === "serving" && !customer.protected ? "unprotected" : customer.state);
+export function stateOf(customer) {
+  if (customer.state !== "serving") return customer.state;
+  if (customer.is_disabled) return "disabled";
+  return customer.protected ? "serving" : "unprotected";
+}
 
 // These figures are its owner's, and a customer that is down may have none to ask.
 export const sessionsOf = (customer) =>
@@ -58,7 +62,8 @@ const matchingBorders = (answers, text) => answers.flatMap(({ site, page }) =>
 
 export function customersView(view) {
   const { search, troubled, after, prefix, site: only } = view.arguments;
-  const chosen = sites.filter((site) => !only || site.name === only);
+  const isNamed = (site) => (sites.some(({ name }) => name === only) ? site.name === only : site.name.toLowerCase() === only.toLowerCase());
+  const chosen = sites.filter((site) => !only || isNamed(site));
   if (chosen.length === 0) return note(`There is no site ${only} among those that you have signed in to.`);
   const path = "/v1/customers" + query({ search, troubled, after, limit: PAGE, config: "false" });
   const asked = chosen.map((site) => ({ site, page: feed(site, path, { interval: 2000 }) }));
@@ -71,12 +76,13 @@ export function customersView(view) {
   const choice = (text, value) => html`<a class="${troubled === value && "current"}" href="${withArguments(view, { troubled: value, after: "" })}">${text}</a>`;
   return html`${search && matchingNodes(chosen, search)}
     <section id="customers" class="panel">
-      <header><h2>Customers: ${number(sum(answers, ({ page }) => page.data.total))}${borders.length > 0 && `; borders: ${borders.length}`}</h2>
+      <header><h2>Customers: ${answers.length > 0 ? number(sum(answers, ({ page }) => page.data.total)) : "unknown"}${borders.length > 0 && `; borders: ${borders.length}`}</h2>
         <nav class="tabs">${choice("All")}${choice("In trouble", "true")}</nav>
         <span class="age">${answers.length} of ${asked.length} sites, live</span></header>
       <div class="body">
         ${missing.length > 0 && note(html`Left out: ${missing.map(({ site, page }) => html`${siteLink(site)} ${badge(page.overdue ? page.error?.code ?? "unreachable" : "connecting")} `)}`)}
-        ${table([...rows, ...borders], { Customer: prefix ? routes : Customer, Site: (row) => siteLink(row.site), ...others }, "No customer matches.")}
+        ${answers.length === 0 ? absence(asked[0].page) : table([...rows, ...borders], { Customer: prefix ? routes : Customer, Site: (row) => siteLink(row.site), ...others },
+          missing.length > 0 ? "No customer matches in the sites that answer." : "No customer matches.")}
         ${pager(view, next)}
       </div></section>`;
 }

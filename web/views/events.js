@@ -3,7 +3,7 @@
 import { feed, query } from "../feeds.js";
 import { ago, duration, number, time, words } from "../format.js";
 import { html } from "../html.js";
-import { badge, crumbs, eventTable, isBorder, note, panel, table, url, withArguments } from "../parts.js";
+import { badge, crumbs, customerApi, eventTable, isBorder, note, panel, table, url, withArguments } from "../parts.js";
 
 const EVENTS_ON_PAGE = 50;
 const CUSTOMERS_ON_PAGE = 50;
@@ -44,7 +44,7 @@ export function latestIncident(site) {
   return incident?.age_s < RECENT_S && html`<div id="incident">${panel("What just happened", source, () => [
     headline(incident),
     victimTable(site, incident.customers.slice(0, CUSTOMERS_IN_BRIEF)),
-    html`<nav class="pager"><a href="${url("site", site.name, "incidents")}">All ${number(incident.customers.length)}, and earlier incidents →</a></nav>`,
+    html`<nav class="pager"><a href="${url("site", site.name, "incidents")}">All who were affected, and earlier incidents →</a></nav>`,
   ])}</div>`;
 }
 
@@ -63,11 +63,22 @@ export function incidentsView(view, site) {
     ${panel("Incidents", source, ({ incidents }) => (incidents.length > 0 ? incidents.map(listed) : note("No fault that a customer felt is on record.")))}`;
 }
 
+// The filters take whole names, so an empty list may be due to one that is mistyped.
+function whyNoEvents(site, { customer, node, kind }) {
+  const isUnknown = (path) => feed(site, path, { interval: 5000 }).error?.code === "not_found";
+  const unknown = (what, name) => `No event names ${name}, and there is no such ${what}. Give the whole name, with its capitals.`;
+  if (customer && isUnknown(`${customerApi(customer)}?config=false`)) return unknown("customer", customer);
+  if (node && isUnknown(`/v1/nodes/${encodeURIComponent(node)}`)) return unknown("node", node);
+  const latest = kind && feed(site, "/v1/events" + query({ customer, node }), { interval: 5000 }).data?.events;
+  if (!latest?.length) return undefined;
+  return `There are no such events. The latest are of these kinds: ${[...new Set(latest.map((event) => words(event.kind)))].sort().join(", ")}.`;
+}
+
 // `filters` are as GET /v1/events takes them.
 export function eventPages(title, view, site, filters) {
   const skip = Number(view.arguments.skip) || 0;
   const source = feed(site, "/v1/events" + query({ ...filters, skip, limit: EVENTS_ON_PAGE }), { interval: 2000 });
-  return panel(title, source, (data) => [eventTable(site, data.events), html`<nav class="pager">
+  return panel(title, source, (data) => [eventTable(site, data.events, data.events.length === 0 ? whyNoEvents(site, filters) : undefined), html`<nav class="pager">
     ${skip > 0 && html`<a href="${withArguments(view, { skip: "" })}">The latest</a>`}
     ${data.earlier > 0 && html`<a rel="next" href="${withArguments(view, { skip: skip + EVENTS_ON_PAGE })}">${number(data.earlier)} earlier →</a>`}</nav>`]);
 }

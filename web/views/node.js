@@ -32,12 +32,12 @@ function sandboxes(view, site, { name, holds }) {
 }
 
 export function nodeView(view, site, name) {
-  const node = feed(site, `/v1/nodes/${encodeURIComponent(name)}`, { sample: (data) => data.packets_per_s ?? 0 });
+  const node = feed(site, `/v1/nodes/${encodeURIComponent(name)}`, { sample: (data) => (data.state === "up" ? data.packets_per_s ?? 0 : null) });
   return html`${crumbs(site, name)}
     ${panel(html`<big>${name}</big> ${node.fresh && [badge(node.data.state), drainButton(site, node.data)]}`, node,
             (data) => [facts(data), node.fresh && data.drain && drainProgress(site, data.drain)])}
     ${node.data?.counters && html`<div class="columns">
-      ${panel("Traffic", node, () => plot("pps", { Packets: node.samples }))}
+      ${panel("Traffic", node, () => plot("pps", { Packets: node.samples.filter(({ value }) => value !== null) }))}
       ${panel("Drops since it started", node, (data) => dropTable(data.counters))}
     </div>${sandboxes(view, site, node.data)}`}`;
 }

@@ -31,7 +31,7 @@ const report = (site, patch) => html`<article class="patch">
     "Other resets": resets(patch.other_resets),
   })}
   ${nodeList("Patched", patch.patched)}${nodeList("Left", patch.left)}${nodeList("Out of service", patch.out_of_service)}
-  ${nodeList("Yet to pass the soak and check", patch.unchecked)}
+  ${nodeList("Yet to pass the soak and check", patch.unchecked)}${nodeList("Roles left out", patch.roles_left_out ?? [])}
 </article>`;
 
 // For the site's own page.

@@ -22,7 +22,9 @@ export const problemList = (site, problems) => problems.length > 0 && html`<ul c
     ${problem.count > 5 && html` <a href="#/customers${query({ site: site.name, troubled: true })}">and more</a>`}
     ${problem.command && html` <code>${site ? problem.command.replace("perch ", `perch --site ${site.name} `) : problem.command}</code>`}</li>`)}</ul>`;
 
-export const patchNote = ({ patch }) => patch && note(html`${badge("patching")} by ${patch.by} (${patch.note})`);
+export const patchNote = ({ patch }) => patch && note(patch.is_silent
+  ? `The patch by ${patch.by} (${patch.note}) has stopped, and still has its claim on the site.`
+  : html`${badge("patching")} by ${patch.by} (${patch.note})`);
 
 const counts = (status) => status.customers && figures({
   "Customers served": share(status.customers.ready, status.customers.desired),

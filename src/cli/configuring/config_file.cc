@@ -100,9 +100,10 @@ ConfigFile parse_config(std::string name, std::string text) {
     refuse_all(faults);
   }
   file.document = std::move(*document);
-  file.site_origin = {std::make_shared<ConfigFile::Source>(ConfigFile::Source{file.name, file.text})};
+  file.site_origin = {std::make_shared<ConfigFile::Source>(ConfigFile::Source{file.name, file.text}), 0,
+                      file.document.based_on};
   while (file.origins.size() < file.document.customers.size())
-    file.origins.push_back({file.site_origin.source, file.origins.size()});
+    file.origins.push_back({file.site_origin.source, file.origins.size(), file.document.based_on});
   return file;
 }
 

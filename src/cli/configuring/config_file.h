@@ -14,6 +14,7 @@ struct ConfigFile {
   struct Origin {
     std::shared_ptr<const Source> source;
     size_t index = 0;  // among its customers
+    std::optional<uint64_t> based_on;
   };
 
   std::string name;

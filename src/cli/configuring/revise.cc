@@ -8,6 +8,7 @@
 #include "cli/access/secret_file.h"
 #include "cli/commands.h"
 #include "cli/configuring/bfd_warning.h"
+#include "cli/configuring/common_base.h"
 #include "cli/configuring/delivery.h"
 #include "cli/configuring/in_effect.h"
 #include "cli/output.h"
@@ -244,6 +245,7 @@ void remove_kept_pairs(const Arguments& arguments, Delivery& delivery) {
 void deliver(const Arguments& arguments, const std::vector<std::string>& files, const char* path,
              const Query& query) {
   std::vector<Delivery> deliveries = address(arguments, files);
+  for (Delivery& delivery : deliveries) choose_common_base(arguments, delivery);
   if (std::vector<Delivery> others = check_against_fleet(arguments, deliveries); !others.empty()) {
     rehearse(arguments, deliveries, path, query);
     store_extranets(arguments, others);
@@ -355,10 +357,13 @@ void diff(const Arguments& arguments) {
 }
 
 void history(const Arguments& arguments) {
+  Client client(arguments.api);
+  if (!arguments.customer.empty() && is_led_by_release_0_2(client))
+    give_up(Cause::failed,
+            "the site's leader is of a release that lists only all revisions; leave out --customer");
   const Json answer =
-      Client(arguments.api)
-          .get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history",
-               arguments.customer.empty() ? Query{} : Query{{"customer", arguments.customer}});
+      client.get(arguments.revision ? fmt::format("/v1/history/{}", *arguments.revision) : "/v1/history",
+                 arguments.customer.empty() ? Query{} : Query{{"customer", arguments.customer}});
   if (arguments.json) return print_json(answer);
   if (!arguments.revision) {
     return Table({{"REVISION", "revision"},

@@ -45,6 +45,8 @@ void note_end(PatchReport& report, const Failure& failure) {
 
 void list_nodes(PatchReport& report, const Site& site, const PatchLog& log) {
   report.patched = report.left = report.out_of_service = {};
+  report.roles_left_out.clear();
+  for (const Json& node : site.of_other_roles) report.roles_left_out.insert(text_at(node, "role"));
   Names names;
   for (const Json& node : site.nodes) names.push_back(node.at("name"));
   // Of the other roles, only those that an earlier run has touched belong to the patch.
@@ -113,6 +115,11 @@ std::string where_we_run() {
   return fmt::format("process {} on {}", getpid(), name.data());
 }
 
+enum class Task : uint8_t {
+  recheck,  // only the soak and check of the wave that an earlier run has left unchecked
+  patch,
+};
+
 class SitePatch {
  public:
   SitePatch(const Arguments& arguments, Site& site, PatchLog& log, Tally& tally, PatchReport& report)
@@ -136,9 +143,9 @@ class SitePatch {
     if (log_.awaits_restart(site_.name()) || has_earlier_command_) claim_.keep();
   }
 
-  void run() {
+  void run(Task task) {
     try {
-      patch_site();
+      patch_site(task);
     } catch (const Failure& failure) {
       note_end(report_, failure);
       close_report();
@@ -182,7 +189,7 @@ class SitePatch {
     claim_.renew();
   }
 
-  void patch_site() {
+  void patch_site(Task task) {
     for (const std::string& name : site_.left_out) refuse_if_restart_is_due(name);
     for (const std::string& name : site_.excused) promises_.excuse(name);
     // What an earlier run took away comes back before anything else is taken.
@@ -194,6 +201,11 @@ class SitePatch {
     try {
       wait_for_earlier_commands();
       try_out();
+      if (task == Task::recheck) {
+        report_.outcome = "not_begun";
+        report_.reason = "its last wave has now passed the soak and check, and it has not had its turn";
+        return;
+      }
       options_.by_rack() ? patch_by_rack() : patch_by_role();
     } catch (const Failure& failure) {
       if (failure.cause == Cause::stopped && has_taken_nodes_) refill_while_there_is_time();
@@ -469,6 +481,11 @@ class SitePatch {
     double needed_s = kWaveMargin * timed_s + (options_.tries_out() ? 0 : report_.longest_drain_s);
     if (drainable(site_, nodes) != nodes) needed_s += to_seconds(kRebootTakesHold);
     const bool is_guess = timed_s == 0 && options_.wave_time_s == 0;
+    if (is_guess && arguments_.timeout_s == 0 && tally_.until) {
+      stop("window_ended",
+           "no wave has been timed yet, and with --timeout 0 one may take for ever; say with "
+           "--wave-time how long it takes");
+    }
     needed_s = std::max(needed_s, is_guess ? arguments_.timeout_s : options_.wave_time_s) + options_.soak_s;
     if (const double left_s = tally_.window_left_s(); needed_s > left_s) {
       stop("window_ended",
@@ -742,6 +759,27 @@ void forget_nodes_of_other_builds(const Site& site, PatchLog& log) {
   }
 }
 
+// --only does not take out of the patch what an earlier run has put into it.
+void keep_roles_of_earlier_runs(Site& site, const PatchLog& log) {
+  const PatchReport earlier = log.find_report(site.name()).value_or(PatchReport{});
+  const auto chosen = std::ranges::stable_partition(site.of_other_roles, [&](const Json& node) {
+    return !has(earlier.patched, node.at("name")) && !has(earlier.left, node.at("name"));
+  });
+  site.later.insert(site.later.end(), chosen.begin(), chosen.end());
+  site.of_other_roles.erase(chosen.begin(), chosen.end());
+}
+
+// For a dry run, which neither locks the log nor writes to it.
+void leave_out_nodes_done(std::vector<Site>& sites, const std::string& log_file) {
+  const auto done = PatchLog::nodes_done_in(log_file);
+  for (Site& site : sites) {
+    std::erase_if(site.nodes, [&](const Json& node) {
+      return done.contains({site.name(), text_at(node, "name")}) &&
+             (site.build.empty() || text_at(node, "build") == site.build);
+    });
+  }
+}
+
 // One that ended in a wave would leave its nodes drained.
 void require_token_until(Site& site, WallClock::time_point until) {
   const std::time_t ends = site.client.get("/v1/whoami").value("expires_unix_s", std::time_t{0});
@@ -762,14 +800,15 @@ PatchReport first_report(const Site& site, const PatchLog& log) {
   return report;
 }
 
-void patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
-                 std::vector<PatchReport>& reports) {
+void run_in_sites(Task task, const Arguments& arguments, std::vector<Site>& sites, PatchLog& log,
+                  Tally& tally, std::vector<PatchReport>& reports) {
   std::atomic<size_t> next = 0;
   const auto work = [&] {
     for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
+      if (task == Task::recheck && reports[i].unchecked.empty()) continue;
       try {
         reports[i].reason.clear();
-        SitePatch(arguments, sites[i], log, tally, reports[i]).run();
+        SitePatch(arguments, sites[i], log, tally, reports[i]).run(task);
       } catch (const Failure& failure) {
         note_end(reports[i], failure);
       } catch (const std::exception& error) {
@@ -782,6 +821,18 @@ void patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog&
   while (workers.size() < std::min(arguments.patch.sites_at_once, sites.size()))
     workers.push_back(std::async(std::launch::async, work));
   for (auto& worker : workers) worker.get();
+}
+
+// A wave that has failed its check may show a fault of the patch itself, so no site goes on before all such
+// waves have passed.
+void patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
+                 std::vector<PatchReport>& reports) {
+  if (sites.size() > 1 && arguments.patch.tries_out()) {
+    run_in_sites(Task::recheck, arguments, sites, log, tally, reports);
+    if (std::ranges::any_of(reports, [](const auto& report) { return report.outcome != "not_begun"; }))
+      return;
+  }
+  run_in_sites(Task::patch, arguments, sites, log, tally, reports);
 }
 
 bool is_finished(const PatchReport& report) { return report.outcome == "finished"; }
@@ -839,6 +890,7 @@ void patch(const Arguments& arguments) {
     fmt::print(stderr, "the window ends at {}, in {}\n", format_local_time(*until),
                format_duration(to_seconds(*until - WallClock::now())));
   }
+  if (arguments.dry_run && options.resume) leave_out_nodes_done(sites, options.log);
   if (arguments.dry_run) return list_steps(arguments, sites, until ? format_local_time(*until) : "");
 
   go_on_if_stderr_fails();
@@ -850,8 +902,9 @@ void patch(const Arguments& arguments) {
   });
   Tally tally{.until = until};
   std::vector<PatchReport> reports;
-  for (const Site& site : sites) {
+  for (Site& site : sites) {
     tally.total += site.nodes.size();
+    keep_roles_of_earlier_runs(site, log);
     forget_nodes_of_other_builds(site, log);
     for (const Json& node : site.nodes)
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
@@ -865,10 +918,15 @@ void patch(const Arguments& arguments) {
   const bool has_racks_left = !std::ranges::all_of(reports, is_finished);
   if (!has_racks_left) close_log(arguments, reports, log);
   if (arguments.json) return;
-  fmt::print(
-      "all {} nodes {}are patched ({}){}\n", tally.done.load(), has_racks_left ? "of these racks " : "",
-      format_duration(to_seconds(tally.stopwatch.elapsed())),
-      has_racks_left ? "; for the others, repeat the command with --resume, and another --rack or none" : "");
+  fmt::print("all {} nodes {}are patched ({}){}\n", tally.done.load(),
+             !has_racks_left         ? ""
+             : options.racks.empty() ? "of these roles "
+                                     : "of these racks ",
+             format_duration(to_seconds(tally.stopwatch.elapsed())),
+             has_racks_left
+                 ? fmt::format("; for the others, repeat the command with --resume, and another {} or none",
+                               options.racks.empty() ? "--only" : "--rack")
+                 : "");
 }
 
 }  // namespace perch::cli

@@ -21,11 +21,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(PatchLog::Stage, {{PatchLog::Stage::untouched, "unt
                                                {PatchLog::Stage::done, "done"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchLog::Entry, stage, incarnation, was_drained)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PatchReport, site, outcome, reason, run, began_unix_ms,
-                                                overran_s, patched, left, out_of_service, unchecked, waves,
-                                                longest_wave_s, longest_drain_s, customers, moves,
-                                                moves_before, longest_pause_s, longest_paused,
-                                                longest_outage_s, longest_out, resets_by_routers,
-                                                resets_by_operators, other_resets)
+                                                overran_s, patched, left, out_of_service, unchecked,
+                                                roles_left_out, waves, longest_wave_s, longest_drain_s,
+                                                customers, moves, moves_before, longest_pause_s,
+                                                longest_paused, longest_outage_s, longest_out,
+                                                resets_by_routers, resets_by_operators, other_resets)
 
 PatchLog::PatchLog(std::string file, bool resume) : PatchLog(std::move(file)) {
   if (std::filesystem::exists(file_) != resume) {
@@ -57,6 +57,17 @@ std::vector<PatchReport> PatchLog::reports_in(const std::string& file) {
     reports.push_back(report);
   }
   return reports;
+}
+
+std::set<std::pair<std::string, std::string>> PatchLog::nodes_done_in(const std::string& file) {
+  if (!std::ifstream(file)) give_up(Cause::bad_input, "{}: {}", file, std::strerror(errno));
+  PatchLog log(file);
+  log.read();
+  std::set<std::pair<std::string, std::string>> done;
+  for (const auto& [place, entry] : log.entries_) {
+    if (entry.stage == Stage::done) done.insert(place);
+  }
+  return done;
 }
 
 size_t PatchLog::read() {

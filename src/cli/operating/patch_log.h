@@ -31,6 +31,9 @@ class PatchLog {
   // Of a patch that may be running, or may have been killed.
   static std::vector<PatchReport> reports_in(const std::string& file);
 
+  // The nodes that such a patch has done, as site and name.
+  static std::set<std::pair<std::string, std::string>> nodes_done_in(const std::string& file);
+
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
 

@@ -66,6 +66,7 @@ Json report_json(const PatchReport& report) {
           {"left", report.left},
           {"out_of_service", report.out_of_service},
           {"unchecked", report.unchecked},
+          {"roles_left_out", report.roles_left_out},
           {"waves", report.waves},
           {"longest_wave_s", report.longest_wave_s},
           {"customers", report.customers},
@@ -103,6 +104,8 @@ std::string report_text(const Json& report) {
   if (report.at("overran_s") > 0) add("overran its window by", format_duration(report.at("overran_s")));
   add("patched", nodes_text(report, "patched"));
   add("left", nodes_text(report, "left"));
+  if (const auto roles = report.value("roles_left_out", std::set<std::string>()); !roles.empty())
+    add("roles left out", legible(fmt::to_string(fmt::join(roles, " "))));
   if (!report.at("out_of_service").empty()) add("out of service", nodes_text(report, "out_of_service"));
   if (!report.at("unchecked").empty()) add("yet to pass the soak and check", nodes_text(report, "unchecked"));
   text += fmt::format("  {} waves, of {} at most; {} moves of the owners and gates of {} customers\n",

@@ -4,6 +4,7 @@
 // of all its runs.
 
 #include <map>
+#include <set>
 
 #include "cli/sites/client.h"
 
@@ -22,6 +23,7 @@ struct PatchReport {
   std::vector<std::string> left;
   std::vector<std::string> out_of_service;  // of those
   std::vector<std::string> unchecked;       // patched, but yet to pass their soak and check
+  std::set<std::string> roles_left_out;     // by --only, in every run
   size_t waves = 0;
   double longest_wave_s = 0;  // without its soak
   double longest_drain_s = 0;

@@ -15,6 +15,7 @@ namespace perch::cli {
 namespace {
 
 constexpr size_t kControllersToSpareOne = 3;
+constexpr size_t kMostBorderPeersBeforePairs = 128;
 
 bool is_in_rack(const Site& site, const Json& node, const std::string& rack) {
   const std::string own = node.value("rack", "");
@@ -33,9 +34,10 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
       site.skipped.push_back(spelling);
       site.excused.push_back(name);
     }
-    if (is_solo(name) || has(site.excused, name) ||
-        (!options.roles.empty() && !has(options.roles, node.at("role")))) {
+    const bool is_spared = is_solo(name) || has(site.excused, name);
+    if (is_spared || (!options.roles.empty() && !has(options.roles, node.at("role")))) {
       site.left_out.push_back(name);
+      if (!is_spared) site.of_other_roles.push_back(node);
       continue;
     }
     const bool is_chosen = options.racks.empty() || std::ranges::any_of(options.racks, [&](const auto& rack) {
@@ -66,6 +68,19 @@ bool is_led_by_0_2_0(Site& site) {
          !site.client.get("/v1/events?limit=1").contains("has_gap");
 }
 
+// Release 0.3.0 allowed more of them without a new format, so the site's format does not tell.
+void require_few_border_peers(Site& site, const std::string& build) {
+  Json peers;
+  try {
+    peers = site.client.get("/v1/site").value("/config/borders/peers"_json_pointer, Json::array());
+  } catch (const Failure& failure) {
+    if (failure.code != "not_found") throw;
+  }
+  if (peers.size() <= kMostBorderPeersBeforePairs) return;
+  give_up(Cause::failed, "build {} takes {} borders.peers, but site {} has {}; nothing was touched", build,
+          kMostBorderPeersBeforePairs, site.name(), peers.size());
+}
+
 // Returns the name of the build whose --version is given.
 std::string require_compatible_build(Site& site, const std::string& version) {
   std::smatch parts;
@@ -91,6 +106,7 @@ std::string require_compatible_build(Site& site, const std::string& version) {
   }
   if (spoken.newest < kPairsFormat && site.client.get("/v1/whoami").contains("expires_unix_s"))
     give_up(Cause::failed, "build {} lets a token that expires do nothing; patch with another", parts.str(1));
+  if (spoken.newest < kPairsFormat) require_few_border_peers(site, parts.str(1));
   return parts.str(1);
 }
 

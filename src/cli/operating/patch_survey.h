@@ -18,8 +18,9 @@ inline bool is_left_drained(const Json& node) {
 struct Site {
   Client client;
   std::vector<Json> nodes;  // to be patched, in that order
-  std::vector<Json> later;  // those of other racks, for another run
-  Names skipped;            // as they were given
+  std::vector<Json> later;  // for another run: those of other racks, or of roles that an earlier run chose
+  std::vector<Json> of_other_roles;
+  Names skipped;  // as they were given
   Names excused;
   Names left_out;  // those, and the nodes of other roles and racks
   bool has_named_unrated = false;

@@ -39,10 +39,15 @@ std::string sessions_up(const Json& row) {
   return text_at(row, "established") + "/" + text_at(row, "sessions");
 }
 
+std::string state_of(const Json& customer) {
+  const std::string state = text_at(customer, "state");
+  return state == "serving" && customer.contains("is_disabled") ? "disabled" : state;
+}
+
 size_t print_customers(const Arguments& arguments) {
   return print_list(arguments, "customers",
                     {name_column(),
-                     {"STATE", "state"},
+                     {"STATE", state_of},
                      {"PROTECTED", "protected"},
                      {"GATE", "gate"},
                      {"STANDBY", "standby"},
@@ -121,7 +126,18 @@ void get_customers(const Arguments& arguments) {
 }
 
 void find(const Arguments& arguments) {
-  if (print_customers(arguments) == 0) give_up(Cause::failed, "no customer matches");
+  const size_t found = print_customers(arguments);
+  bool is_complete = true;
+  for (const auto& [site, is_old] : ask_each(arguments.api, is_led_by_release_0_2).given) {
+    if (is_old == false) continue;
+    is_complete = false;
+    std::fflush(stdout);
+    fmt::print(stderr,
+               "the leader of {} is of a release that finds only names, VNIs and circuits' addresses\n",
+               site);
+  }
+  if (found == 0)
+    give_up(Cause::failed, "{}", is_complete ? "no customer matches" : "nothing was found by that");
 }
 
 void list_tokens(const Arguments& arguments) {

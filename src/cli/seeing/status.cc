@@ -59,8 +59,10 @@ void print_problem(const Json& problem, const std::string& site_option = "") {
 
 void print_patch(const Json& status, const std::string& lead) {
   if (status.contains("patch"))
-    fmt::print("{}being patched by {} ({})\n", lead, text_at(status, "patch/by"),
-               text_at(status, "patch/note"));
+    fmt::print(
+        "{}{} by {} ({})\n", lead,
+        status.at("patch").contains("is_silent") ? "claimed by a patch that has stopped," : "being patched",
+        text_at(status, "patch/by"), text_at(status, "patch/note"));
 }
 
 // For people. Programs are told `down` whether or not the leader can see the customers that it misses.

@@ -92,6 +92,13 @@ Json sandboxes_in(Json listing) {
   return sandboxes;
 }
 
+bool is_led_by_release_0_2(Client& client) {
+  const Json nodes = client.get("/v1/nodes").at("nodes");
+  return std::any_of(nodes.begin(), nodes.end(), [](const Json& node) {
+    return node.value("leader", false) && node.value("build", "").starts_with("0.2.");
+  });
+}
+
 std::string customer_path(std::string_view name) { return "/v1/customers/" + path_part(name); }
 std::string token_path(std::string_view name) { return "/v1/tokens/" + path_part(name); }
 std::string node_path(std::string_view name) { return "/v1/nodes/" + path_part(name); }

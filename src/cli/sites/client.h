@@ -68,6 +68,9 @@ class Client {
   bool hurried_ = false;
 };
 
+// Such a leader overlooks some arguments of later releases, and answers as if they had not been given.
+bool is_led_by_release_0_2(Client& client);
+
 // The paths of things in the API.
 // The customers and the borders in an answer to GET /v1/customers.
 Json sandboxes_in(Json listing);

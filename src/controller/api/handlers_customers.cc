@@ -13,7 +13,7 @@ namespace {
 bool is_troubled(const Customer& customer, const Cell& cell) {
   const proto::ReplicaReport* report = customer.owner_report();
   return !is_protected(customer, cell.fleet, cell.now()) || !report || report->recovering() ||
-         report->established() < report->sessions();
+         report->established() < report->sessions() || is_disabled(customer.config());
 }
 
 Result<Process, Response> move_target(Cell& cell, const Customer& customer, const std::string& to) {

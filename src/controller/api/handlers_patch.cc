@@ -34,7 +34,7 @@ Result<Json, Response> report_in(const Json& given) {
       take({"run", "began_unix_ms", "waves", "customers", "moves"}, 0U, is_count) &&
       take({"overran_s", "longest_wave_s", "worst_interruption_s", "longest_pause_s"}, 0,
            std::mem_fn(&Json::is_number)) &&
-      take({"patched", "left", "out_of_service", "unchecked"}, Json::array(), are_names) &&
+      take({"patched", "left", "out_of_service", "unchecked", "roles_left_out"}, Json::array(), are_names) &&
       take({"resets_by_routers", "resets_by_operators", "other_resets"}, Json::object(), are_counts);
   if (!is_sound) return invalid({"report", "has a value of the wrong type"});
   return report;

@@ -36,7 +36,11 @@ bool Search::matches(const config::Customer& customer) const {
   const auto is_its_router = [&](const config::Neighbour& neighbour) {
     return (asn_ && neighbour.asn == *asn_) || address_ == neighbour.address || is_in(neighbour.description);
   };
+  const auto is_described = [&](const auto& filter) { return is_in(filter.description); };
   return std::ranges::any_of(customer.neighbours, is_its_router) ||
+         std::ranges::any_of(customer.policies, is_described) ||
+         std::ranges::any_of(customer.prefix_lists, is_described) ||
+         std::ranges::any_of(customer.acls, is_described) ||
          std::ranges::any_of(customer.circuits, [&](const auto& circuit) { return matches(circuit); });
 }
 
@@ -45,7 +49,7 @@ bool Search::matches(const config::Circuit& circuit) const {
     return (address_ && own.network().contains(*address_)) ||
            (prefix_ && prefix_->network().contains(own.address));
   };
-  return vni_ == vni_of(circuit.vni) || is_in(circuit.description) ||
+  return vni_ == vni_of(circuit.vni) || is_in(circuit.name) || is_in(circuit.description) ||
          std::ranges::any_of(circuit.addresses, is_on) ||
          std::ranges::any_of(circuit.switches, [&](Endpoint its_switch) { return has(its_switch.address); });
 }

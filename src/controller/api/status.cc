@@ -422,13 +422,22 @@ void add_nodes(const LeaderState& leader, Json& status) {
 void add_left_drained(const LeaderState& leader, Json& status) {
   const std::set<std::string> nodes = leader.patch.left_drained();
   if (nodes.empty()) return;
+  std::vector<std::string> held;
+  std::ranges::copy_if(nodes, std::back_inserter(held),
+                       [&](const std::string& node) { return !leader.patch.may_undrain(node); });
+  const std::string other_way =
+      held.empty()
+          ? "undrain"
+          : fmt::format(
+                "see that {} has restarted, and undrain once the patch's claim has lapsed, {} s later",
+                list_some({held.begin(), held.end()}), PatchClaim::kLapse / 1s);
   status["problems"].push_back(customers_problem(
       "left_drained",
-      fmt::format(
-          "a patch has stopped, and has left {} drained; repeat its command with --resume, or undrain",
-          list_some({nodes.begin(), nodes.end()})),
+      fmt::format("a patch has stopped, and has left {} drained; repeat its command with --resume, or {}",
+                  list_some({nodes.begin(), nodes.end()}), other_way),
       nodes, {}));
-  status["problems"].back()["command"] = fmt::format("perch undrain {}", fmt::join(nodes, " "));
+  if (held.empty())
+    status["problems"].back()["command"] = fmt::format("perch undrain {}", fmt::join(nodes, " "));
 }
 
 // A drain takes headroom on purpose, and its dry run has said how much.
@@ -566,6 +575,7 @@ Json status_view(const LeaderState& leader) {
               {"problems", Json::array()}};
   if (cell.site) status["numbering"] = numbering_view(*cell.site);
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
+  if (leader.patch.holder() && !leader.patch.is_at_work()) status["patch"]["is_silent"] = true;
   const WellCustomers well(cell);
   add_customers(cell, well, status);
   add_borders(cell, status);

@@ -98,6 +98,7 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
                {"established", facts.figures.established()},
                {"resets", facts.figures.resets()},
                {"pause_s", to_seconds(facts.pause)}});
+  if (is_disabled(facts.stored->config)) view["is_disabled"] = true;
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
   if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
@@ -198,6 +199,10 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   }
 
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
+}
+
+bool is_disabled(const config::Customer& customer) {
+  return !customer.circuits.empty() && std::ranges::all_of(customer.circuits, &config::Circuit::shutdown);
 }
 
 Json numbering_view(const config::Site& site) { return config::numbering_json(site); }

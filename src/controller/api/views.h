@@ -21,6 +21,8 @@ using Deferred = std::function<Json()>;
 Deferred customer_view(const Cell& cell, const Customer& customer, bool with_config,
                        Access reader = Access::operations);
 
+bool is_disabled(const config::Customer& customer);  // every one of its circuits
+
 Json numbering_view(const config::Site& site);
 Json identity_view(const config::Customer& customer);
 Json targets_view(const std::vector<config::SharedTarget>& uses);
