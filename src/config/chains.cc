@@ -64,6 +64,4 @@ void write_out_chains(Customer& customer) {
   }
 }
 
-bool has_chains(const Customer& customer) { return !chains_of(customer).empty(); }
-
 }  // namespace perch::config

@@ -16,6 +16,5 @@ std::vector<const Term*> terms_of(std::string_view chain, const std::vector<Poli
 // Adds a policy for each chain that it names. It must have its copies of the
 // site's policies.
 void write_out_chains(Customer& customer);
-bool has_chains(const Customer& customer);
 
 }  // namespace perch::config

@@ -11,6 +11,7 @@
 namespace perch::config {
 
 inline constexpr size_t kMaxFilters = 1024;  // prefix lists, policies or ACLs
+inline constexpr size_t kMaxTerms = 1024;    // of a policy or a chain
 
 // Keeps the first problem that it is told of, and the path to what is being checked.
 class Checker {

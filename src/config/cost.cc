@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "config/as_path_pattern.h"
 #include "config/checker.h"
@@ -88,16 +89,15 @@ double in_ms(Cost cost) { return static_cast<double>(cost) / kMillisecond; }
 
 void check_apply_cost(Checker& check, const Customer& customer, Cost shared) {
   using Part = std::pair<std::string_view, Cost>;
-  const std::array<Part, 6> parts{
-      {{"circuits", sum(customer.circuits, circuit_cost)},
-       {"neighbours",
-        (kNeighbourCost + kPolicySearchCost * customer.policies.size()) * customer.neighbours.size()},
-       {"static_routes", sum(customer.static_routes, route_cost) +
-                             kStaticRouteCost * customer.aggregates.size() +
-                             bfd_cost(customer.static_routes)},
-       {"prefix_lists", sum(customer.prefix_lists, list_cost)},
-       {"policies", sum(customer.policies, policy_cost)},
-       {"acls", sum(customer.acls, acl_cost)}}};
+  const std::array<Part, 6> parts{{{"circuits", sum(customer.circuits, circuit_cost)},
+                                   {"neighbours", kNeighbourCost * customer.neighbours.size() +
+                                                      search_cost(customer, customer.policies.size())},
+                                   {"static_routes", sum(customer.static_routes, route_cost) +
+                                                         kStaticRouteCost * customer.aggregates.size() +
+                                                         bfd_cost(customer.static_routes)},
+                                   {"prefix_lists", sum(customer.prefix_lists, list_cost)},
+                                   {"policies", sum(customer.policies, policy_cost)},
+                                   {"acls", sum(customer.acls, acl_cost)}}};
   const Cost total = sum(parts, [](const Part& part) { return part.second; });
   const auto [key, largest] = std::ranges::max(parts, {}, &Part::second);
   check.require(total <= kMaxApplyCost, key,
@@ -110,8 +110,19 @@ void check_apply_cost(Checker& check, const Customer& customer, Cost shared) {
                 in_ms(total + shared), in_ms(shared), in_ms(kMaxApplyCost));
 }
 
-void check_route_cost(Checker& check, const Policy& policy) {
-  const PolicySize size = size_of(policy.terms);
+PolicySize size_of_all(const auto& terms) {
+  PolicySize size;
+  size_t passed_on = 0;
+  for (const Term& term : terms) {
+    size.patterns += term.match.as_path.empty() ? 0 : 1;
+    size.matched_communities += count_of(term.match.communities) + term.match.tenants.size();
+    size.edits = std::max(size.edits, passed_on + edits_of(term.set));
+    if (term.action == Action::next) passed_on += edits_of(term.set);
+  }
+  return size;
+}
+
+void check_route_cost(Checker& check, const PolicySize& size) {
   check.require(
       size.patterns <= kMaxPatterns, "terms",
       "{} as_path patterns would take too long for one route; the most is {}, so join some with '|'",
@@ -135,33 +146,34 @@ size_t allocated_bytes(const Communities& communities) {
 
 }  // namespace
 
-PolicySize size_of(std::span<const Term> terms) {
-  PolicySize size;
-  size_t passed_on = 0;
-  for (const Term& term : terms) {
-    size.patterns += term.match.as_path.empty() ? 0 : 1;
-    size.matched_communities += count_of(term.match.communities) + term.match.tenants.size();
-    size.edits = std::max(size.edits, passed_on + edits_of(term.set));
-    if (term.action == Action::next) passed_on += edits_of(term.set);
-  }
-  return size;
-}
+PolicySize size_of(std::span<const Term> terms) { return size_of_all(terms); }
 
 Cost apply_cost(const PrefixList& list) { return list_cost(list); }
 Cost apply_cost(const Policy& policy) { return policy_cost(policy); }
 Cost apply_cost(const Acl& acl) { return acl_cost(acl); }
 
+Cost search_cost(const Customer& customer, size_t policies) {
+  return kPolicySearchCost * policies * customer.neighbours.size();
+}
+
+std::optional<Problem> check_cost_of_chain(std::span<const Term* const> terms) {
+  Checker check;
+  check_route_cost(check, size_of_all(std::views::transform(
+                              terms, [](const Term* each) -> const Term& { return *each; })));
+  return check.problem();
+}
+
 std::optional<Problem> check_cost(const Shared& shared) {
   Checker check;
   check.each("policies", shared.policies, SIZE_MAX,
-             [&](const Policy& policy) { check_route_cost(check, policy); });
+             [&](const Policy& policy) { check_route_cost(check, size_of(policy.terms)); });
   return check.problem();
 }
 
 std::optional<Problem> check_cost(const Customer& customer, Cost shared) {
   Checker check;
   check.each("policies", customer.policies, SIZE_MAX,
-             [&](const Policy& policy) { check_route_cost(check, policy); });
+             [&](const Policy& policy) { check_route_cost(check, size_of(policy.terms)); });
   check_apply_cost(check, customer, shared);
   return check.problem();
 }

@@ -24,10 +24,13 @@ PolicySize size_of(std::span<const Term> terms);
 // `shared` is the apply_cost() of the site's objects that it uses.
 [[nodiscard]] std::optional<Problem> check_cost(const Customer& customer, Cost shared = 0);
 [[nodiscard]] std::optional<Problem> check_cost(const Shared& shared);
+[[nodiscard]] std::optional<Problem> check_cost_of_chain(std::span<const Term* const> terms);
 
 [[nodiscard]] Cost apply_cost(const PrefixList& list);
 [[nodiscard]] Cost apply_cost(const Policy& policy);
 [[nodiscard]] Cost apply_cost(const Acl& acl);
+// Of finding each neighbour's policies among so many.
+[[nodiscard]] Cost search_cost(const Customer& customer, size_t policies);
 
 // What they hold on the heap.
 size_t allocated_bytes(const Set& set);

@@ -37,6 +37,7 @@ class Uses {
   std::set<const PrefixList*> prefix_lists;
   std::set<const Policy*> policies;
   std::set<const Acl*> acls;
+  std::set<std::string> chains;
   Checker check;  // has the first name that the site lacks
 
  private:
@@ -53,10 +54,15 @@ class Uses {
   }
 
   void add_policies(const auto& session) {
-    for (const std::string_view name : policies_in(session.import_policy))
-      add("import_policy", name, "policies", shared_.policies, policies);
-    for (const std::string_view name : policies_in(session.export_policy))
-      add("export_policy", name, "policies", shared_.policies, policies);
+    add_chain("import_policy", session.import_policy);
+    add_chain("export_policy", session.export_policy);
+  }
+
+  // A template can give a thousand neighbours one chain.
+  void add_chain(std::string_view key, const std::string& chain) {
+    if (is_chain(chain) && !chains.insert(chain).second) return;
+    for (const std::string_view name : policies_in(chain))
+      add(key, name, "policies", shared_.policies, policies);
   }
 
   void add_lists(const Policy& policy) {
@@ -74,23 +80,42 @@ void add_copies(std::vector<T>& own, const std::set<const T*>& used) {
   for (T& object : own) object.description.clear();
 }
 
-void write_out(Customer& customer, const Uses& uses) {
-  add_copies(customer.prefix_lists, uses.prefix_lists);
-  add_copies(customer.policies, uses.policies);
-  add_copies(customer.acls, uses.acls);
-  write_out_chains(customer);
+// What writing the chains out adds to a host's work. `shared_costs` has that of each shared policy in use.
+Cost cost_of_chains(const Customer& customer, const Uses& uses,
+                    const std::map<const void*, Cost>& shared_costs) {
+  const Cost without_terms = apply_cost(Policy{});
+  std::map<std::string, Cost, std::less<>> of_terms;
+  for (const Policy& own : customer.policies) of_terms[own.name] = apply_cost(own) - without_terms;
+  for (const Policy* shared : uses.policies)
+    of_terms[std::string(kSharedPrefix) + shared->name] = shared_costs.at(shared) - without_terms;
+  Cost cost = search_cost(customer, uses.policies.size() + uses.chains.size());
+  for (const std::string& chain : uses.chains) {
+    cost += without_terms;
+    for (const std::string_view name : policies_in(chain)) {
+      if (const auto part = of_terms.find(name); part != of_terms.end()) cost += part->second;
+    }
+  }
+  return cost;
 }
 
-// A chain has the limits of one policy, and costs its host as much as one.
-std::optional<Problem> check_chains(Customer customer, const Uses& uses) {
-  write_out(customer, uses);
-  Checker check;
-  check.allows_copies_of_shared = check.allows_any_text = true;
-  check_filters(check, customer);
-  const std::optional<Problem> problem = check.problem() ? check.problem() : check_cost(customer);
-  if (!problem) return std::nullopt;
-  return Problem{"policies",
-                 "with its chains written out as one policy each, it is too large: " + problem->message};
+// A chain has the limits of one policy, and costs its host as much as one. A few names can stand for millions
+// of terms, so none is copied here, and their cost is judged before they are looked at.
+std::optional<std::string> excess_of_chains(const Customer& customer, const Shared& shared, const Uses& uses,
+                                            Cost of_shared, Cost of_chains) {
+  if (const size_t count = customer.policies.size() + uses.policies.size() + uses.chains.size();
+      count > kMaxFilters)
+    return fmt::format("it has {} policies; the most is {}", count, kMaxFilters);
+  if (check_cost(customer, of_shared + of_chains)) {
+    return fmt::format("applying it would hold up a host for too long, {:.1f} ms for the chains alone",
+                       static_cast<double>(of_chains) / kMillisecond);
+  }
+  for (const std::string& chain : uses.chains) {
+    const std::vector<const Term*> terms = terms_of(chain, customer.policies, shared.policies);
+    if (terms.size() > kMaxTerms)
+      return fmt::format("one has {} terms; the most is {}", terms.size(), kMaxTerms);
+    if (const auto problem = check_cost_of_chain(terms)) return problem->message;
+  }
+  return std::nullopt;
 }
 
 // `shared` can be megabytes.
@@ -122,7 +147,11 @@ bool uses_templates(const Customer& customer) {
 
 Router router_of(CustomerId id, Revision revision, const Site& site, Customer customer) {
   customer = in_service(std::move(customer));
-  write_out(customer, Uses(customer, site.shared));
+  const Uses uses(customer, site.shared);
+  add_copies(customer.prefix_lists, uses.prefix_lists);
+  add_copies(customer.policies, uses.policies);
+  add_copies(customer.acls, uses.acls);
+  write_out_chains(customer);
   customer.description.clear();
   for (Circuit& circuit : customer.circuits) circuit.description.clear();
   for (Neighbour& neighbour : customer.neighbours) {
@@ -159,8 +188,11 @@ std::optional<Problem> SharedChecker::check(const Customer& customer) {
   uses.check.has_templates_filled_in = true;
   if (auto problem = uses_templates(customer) ? check_customer(uses.check, customer) : std::nullopt)
     return problem;
-  if (auto problem = has_chains(customer) ? check_chains(customer, uses) : std::nullopt) return problem;
-  return cost == 0 ? std::nullopt : check_cost(customer, cost);
+  if (auto problem = cost == 0 ? std::nullopt : check_cost(customer, cost)) return problem;
+  if (uses.chains.empty()) return std::nullopt;
+  const auto excess = excess_of_chains(customer, shared_, uses, cost, cost_of_chains(customer, uses, costs_));
+  if (!excess) return std::nullopt;
+  return Problem{"policies", "with its chains written out as one policy each, it is too large: " + *excess};
 }
 
 }  // namespace perch::config

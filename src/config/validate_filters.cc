@@ -8,7 +8,6 @@
 namespace perch::config {
 namespace {
 
-constexpr size_t kMaxTerms = 1024;
 constexpr size_t kMaxRules = 1024;
 constexpr size_t kMaxPrefixes = 50'000;
 constexpr size_t kMaxCommunities = 64;  // of each kind

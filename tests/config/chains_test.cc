@@ -42,6 +42,40 @@ TEST(Chains, HaveTheLimitsOfOnePolicy) {
   EXPECT_THAT(to_string(problem.value()), HasSubstr("chains written out"));
 }
 
+TEST(Chains, MaySetNoMoreOnOneRouteThanOnePolicy) {
+  Document document = *with("vpn: {import_policy: [own, own]}");
+  Term prepends{.action = Action::next};
+  prepends.set.prepend.assign(16, 64500);
+  std::vector<Term>& terms = document.customers[0].policies[0].terms;
+  terms.assign(8, prepends);
+  EXPECT_EQ(SharedChecker(document.site->shared).check(document.customers[0]), std::nullopt);
+  terms.push_back(prepends);
+  const auto problem = SharedChecker(document.site->shared).check(document.customers[0]);
+  EXPECT_THAT(to_string(problem.value()), HasSubstr("setting 288 communities and prepends"));
+}
+
+TEST(Chains, AreCountedBeforeTheyAreWrittenOut) {
+  Document document = *with("vpn: {}");
+  Customer& customer = document.customers[0];
+  document.site->shared.policies[0].terms.assign(500, {});
+  for (int number = 0; number < 300; ++number) {
+    const std::string& own = customer.policies.emplace_back(Policy{fmt::format("office-{}", number)}).name;
+    customer.neighbours.emplace_back().import_policy = "shared/house,shared/house," + own;
+  }
+  const auto problem = SharedChecker(document.site->shared).check(customer);
+  EXPECT_THAT(to_string(problem.value()), HasSubstr("751.4 ms for the chains alone"));
+}
+
+TEST(Chains, MayTakeAllTheTimeThatAConfigHas) {
+  Document document = *with("vpn: {import_policy: [own, shared/house], export_policy: [shared/house, own]}");
+  Customer& customer = document.customers[0];
+  customer.policies[0].terms.assign(1000, {});
+  customer.policies.emplace_back(Policy{"filler", std::vector<Term>(991)});
+  EXPECT_EQ(SharedChecker(document.site->shared).check(customer), std::nullopt);
+  customer.policies.back().terms.emplace_back();
+  EXPECT_NE(SharedChecker(document.site->shared).check(customer), std::nullopt);
+}
+
 TEST(ChassisPolicy, IsPrintedAsItIsReadAndNeedsTheNewFormat) {
   EXPECT_EQ(format_needed(with("vpn: {import_policy: [own]}")->customers[0]), kTenantFormat);
   for (const auto& document :
