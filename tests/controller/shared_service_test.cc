@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/system.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -161,6 +162,36 @@ TEST_F(StoredService, KeepsAnOverlapButGainsNone) {
               HasSubstr(kRefusal));
   EXPECT_THAT(refusal_of(service({acmes, banks, overlap, term("64500:11", "10.0.0.0/8")})),
               HasSubstr(kRefusal));
+}
+
+// It has 500 terms, which all name one long list.
+Json with_one_list_for(int partners, const char* last_prefix = "10.0.0.0/24") {
+  Json terms;
+  for (int n = 0; n < 500; ++n)
+    terms.push_back({{"match", {{"tenants", {fmt::format("p{}", n % partners)}}, {"prefix_list", "all"}}}});
+  Json prefixes;
+  for (int n = 0; n < 4000; ++n) prefixes.push_back(fmt::format("10.{}.{}.0/24", 100 + n / 256, n % 256));
+  prefixes.push_back(last_prefix);
+  Json customer = open_to_all(terms);
+  customer["prefix_lists"] = Json::array({{{"name", "all"}, {"prefixes", prefixes}}});
+  return customer;
+}
+
+TEST_F(StoredService, WithOneLongListForManyPartnersIsCheckedAsFastAsForTwo) {
+  const auto cost_of = [&](const Json& customer, const testing::Matcher<std::string>& is_answer) {
+    Duration least = Duration::max();
+    for (int n = 0; n < 3; ++n) {
+      const Duration start = runtime::thread_cpu_time();
+      EXPECT_THAT(refusal_of(customer), is_answer);
+      least = std::min(least, runtime::thread_cpu_time() - start);
+    }
+    return to_millis(least);
+  };
+  const double for_two = cost_of(with_one_list_for(2), HasSubstr("lets both p0 and p1"));
+  ASSERT_LT(cost_of(with_one_list_for(500), HasSubstr("lets both p0 and p1")), 10 * for_two);
+  store(with_one_list_for(500));
+  EXPECT_LT(cost_of(with_one_list_for(500, "10.100.0.0/24"), ""), 30 * for_two);
+  EXPECT_LT(cost_of(with_one_list_for(500, "10.0.1.0/24"), HasSubstr(kRefusal)), 30 * for_two);
 }
 
 TEST_F(SharedService, GoesOnTakingAPartnerThatIsRenamed) {

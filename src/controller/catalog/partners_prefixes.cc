@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "config/chains.h"
 #include "config/route_targets.h"
 #include "config/text.h"
@@ -64,6 +66,17 @@ using Ranges = std::vector<config::PrefixRange>;
 const Ranges kAllAddresses{{Prefix{{Family::ipv4}}, 0, address_bits(Family::ipv4)},
                            {Prefix{{Family::ipv6}}, 0, address_bits(Family::ipv6)}};
 
+// The ranges that a term matches. Many terms can name one long list, so a list is read once for them all.
+struct Addresses {
+  const Ranges* ranges = nullptr;
+  std::optional<Family> family;
+
+  [[nodiscard]] bool has(const config::PrefixRange& range) const {
+    return family.value_or(range.prefix.family()) == range.prefix.family();
+  }
+  auto operator<=>(const Addresses&) const = default;
+};
+
 // A term of the import policy, with the list that it names.
 struct Rule {
   const config::Term* term = nullptr;
@@ -71,11 +84,9 @@ struct Rule {
 
   [[nodiscard]] const config::Match& match() const { return term->match; }
   // It matches no address outside these.
-  [[nodiscard]] const Ranges& ranges() const {
-    return !match().prefixes.empty() ? match().prefixes : listed != nullptr ? *listed : kAllAddresses;
-  }
-  [[nodiscard]] bool has_list_of(const Rule& other) const {
-    return listed != nullptr && other.listed != nullptr ? *listed == *other.listed : listed == other.listed;
+  [[nodiscard]] Addresses addresses() const {
+    if (!match().prefixes.empty()) return {&match().prefixes, match().family};
+    return {listed != nullptr ? listed : &kAllAddresses, match().family};
   }
 };
 
@@ -129,101 +140,177 @@ class Imports {
   std::set<Party> parties_;
 };
 
-bool is_within(const Party& inner, const Party& outer) {
-  const std::vector<std::string> patterns(outer.begin(), outer.end());
-  return std::ranges::all_of(inner, [&](const auto& each) { return config::names_customer(patterns, each); });
-}
-
-// Apart from tenants and ranges().
-bool asks_no_less(const Rule& rule, const Rule& stored) {
-  const config::Match& now = rule.match();
-  const config::Match& was = stored.match();
-  return (was.as_path.empty() || was.as_path == now.as_path) &&
-         (was.communities.empty() || was.communities == now.communities) &&
-         (!was.protocol || was.protocol == now.protocol) &&
-         (!was.local_pref || was.local_pref == now.local_pref) &&
-         (was.prefixes.empty() || stored.listed == nullptr || rule.has_list_of(stored));
-}
-
-// The addresses that some of a stored config's rules accept.
-class Accepted {
- public:
-  void add(const Rule& rule) {
-    for (const config::PrefixRange& range : rule.ranges()) {
-      if (rule.match().family.value_or(range.prefix.family()) == range.prefix.family())
-        ranges_.emplace(range.prefix.network(), range);
-    }
-  }
-
-  [[nodiscard]] bool covers(const config::PrefixRange& range) const {
-    for (int length = ranges_.empty() ? -1 : range.prefix.length; length >= 0; --length) {
-      const auto [first, last] =
-          ranges_.equal_range(Prefix{range.prefix.address, static_cast<uint8_t>(length)}.network());
-      const auto is_around = [&](const auto& each) {
-        return each.second.min_length <= range.min_length && range.max_length <= each.second.max_length;
-      };
-      if (std::any_of(first, last, is_around)) return true;
-    }
-    return false;
-  }
-
- private:
-  std::multimap<Prefix, config::PrefixRange> ranges_;
-};
-
 // Tells what a stored config lets in already. In doubt, it does not.
 class Precedents {
  public:
+  // The stored rules' Addresses are numbered. This has a flag for each number.
+  using Accepted = std::vector<bool>;
+
   Precedents(const Imports& stored, const Imports& next) : stored_(stored), next_(next) {
     size_t first_guarded = 0;
     for (const Rule& rule : stored.rules) {
       first_guarded_.push_back(first_guarded);
+      number_by_rule_.push_back(number_of(rule.addresses()));
       if (rule.term->action != config::Action::reject) continue;
       const auto kept = std::ranges::find_if(next.rules, [&](const Rule& each) {
         return each.term->action == config::Action::reject && each.match() == rule.match() &&
-               each.has_list_of(rule);
+               have_same_list(each, rule);
       });
       first_guarded = std::max<size_t>(first_guarded, kept - next.rules.begin() + 1);
     }
-    for (const Opening& opening : stored.openings) by_target_[opening.target].push_back(&opening);
+    for (const Opening& each : stored.openings)
+      rules_by_target_[each.target][{each.party, each.partners}].push_back(each.rule);
   }
 
   // The addresses that the same tenants could announce by that target, under no more conditions.
   const Accepted& of(const Opening& opening) {
-    std::vector<size_t> rules;
-    for (const Opening* was : by_target_[opening.target]) {
-      if (opening.rule >= first_guarded_[was->rule] &&
-          asks_no_less(next_.rules[opening.rule], stored_.rules[was->rule]) &&
-          is_within(*opening.party, *was->party) &&
-          (is_within(*opening.partners, *was->partners) || is_within(*opening.party, *was->partners)))
-        rules.push_back(was->rule);
+    const std::vector<bool>& is_no_stricter = no_stricter_than(opening.rule);
+    Accepted accepted(numbers_.size());
+    for (const auto& [who, rules] : rules_by_target_[opening.target]) {
+      const auto [party, partners] = who;
+      if (!is_within(*opening.party, *party) ||
+          !(is_within(*opening.partners, *partners) || is_within(*opening.party, *partners)))
+        continue;
+      for (const size_t rule : rules) {
+        if (is_no_stricter[rule]) accepted[number_by_rule_[rule]] = true;
+      }
     }
-    const auto [entry, is_new] = accepted_.try_emplace(rules);
-    for (size_t i = 0; is_new && i < rules.size(); ++i) entry->second.add(stored_.rules[rules[i]]);
-    return entry->second;
+    return *accepted_.insert(std::move(accepted)).first;
+  }
+
+  // The numbers of the stored Addresses that cover the range.
+  [[nodiscard]] std::set<size_t> around(const config::PrefixRange& range) const {
+    std::set<size_t> numbers;
+    for (const uint8_t length : lengths_) {
+      if (length > range.prefix.length) break;
+      const auto found = ranges_.find(Prefix{range.prefix.address, length}.network());
+      if (found == ranges_.end()) continue;
+      for (const auto& [least, most, number] : found->second) {
+        if (least <= range.min_length && range.max_length <= most) numbers.insert(number);
+      }
+    }
+    return numbers;
   }
 
  private:
+  size_t number_of(const Addresses& addresses) {
+    const auto [entry, is_new] = numbers_.try_emplace(addresses, numbers_.size());
+    if (!is_new) return entry->second;
+    for (const config::PrefixRange& range : *addresses.ranges) {
+      if (!addresses.has(range)) continue;
+      ranges_[range.prefix.network()].emplace(range.min_length, range.max_length, entry->second);
+      lengths_.insert(range.prefix.length);
+    }
+    return entry->second;
+  }
+
+  // A flag for each stored rule. It leaves tenants and addresses() aside.
+  const std::vector<bool>& no_stricter_than(size_t next_rule) {
+    std::vector<bool>& flags = no_stricter_[next_rule];
+    const Rule& rule = next_.rules[next_rule];
+    const config::Match& now = rule.match();
+    for (size_t i = flags.size(); i < stored_.rules.size(); ++i) {
+      const Rule& stored = stored_.rules[i];
+      const config::Match& was = stored.match();
+      flags.push_back(next_rule >= first_guarded_[i] && (was.as_path.empty() || was.as_path == now.as_path) &&
+                      (was.communities.empty() || was.communities == now.communities) &&
+                      (!was.protocol || was.protocol == now.protocol) &&
+                      (!was.local_pref || was.local_pref == now.local_pref) &&
+                      (was.prefixes.empty() || stored.listed == nullptr || have_same_list(rule, stored)));
+    }
+    return flags;
+  }
+
+  bool have_same_list(const Rule& rule, const Rule& stored) {
+    if (rule.listed == nullptr || stored.listed == nullptr) return rule.listed == stored.listed;
+    const auto [known, is_new] = are_same_.try_emplace({rule.listed, stored.listed});
+    if (is_new) known->second = *rule.listed == *stored.listed;
+    return known->second;
+  }
+
+  bool is_within(const Party& inner, const Party& outer) {
+    const auto [known, is_new] = is_within_.try_emplace({&inner, &outer});
+    if (!is_new) return known->second;
+    const std::vector<std::string> patterns(outer.begin(), outer.end());
+    const auto is_named = [&](const std::string& each) { return config::names_customer(patterns, each); };
+    return known->second = std::ranges::all_of(inner, is_named);
+  }
+
+  using Parties = std::pair<const Party*, const Party*>;
+
   const Imports& stored_;
   const Imports& next_;
   // By stored rule: the first of the next rules that follows all the rejections which it followed.
   std::vector<size_t> first_guarded_;
-  std::map<ExtendedCommunity, std::vector<const Opening*>> by_target_;
-  std::map<std::vector<size_t>, Accepted> accepted_;
+  std::vector<size_t> number_by_rule_;
+  std::map<Addresses, size_t> numbers_;
+  std::map<Prefix, std::set<std::tuple<uint8_t, uint8_t, size_t>>> ranges_;  // their lengths, and the number
+  std::set<uint8_t> lengths_;                                                // of those prefixes
+  std::map<ExtendedCommunity, std::map<Parties, std::vector<size_t>>> rules_by_target_;
+
+  // Answers that are needed many times.
+  std::set<Accepted> accepted_;
+  std::map<size_t, std::vector<bool>> no_stricter_;
+  absl::flat_hash_map<std::pair<const Ranges*, const Ranges*>, bool> are_same_;
+  absl::flat_hash_map<Parties, bool> is_within_;
 };
 
-std::vector<Grant> grants_of(const Imports& imports, Precedents* precedents) {
-  std::vector<Grant> grants;
-  std::set<std::tuple<const Ranges*, std::optional<Family>, const Party*, bool, const Accepted*>> seen;
+// An opening, with what the stored config accepts in its place, if there is one.
+struct Claim {
+  const Opening* opening = nullptr;
+  const Precedents::Accepted* before = nullptr;
+};
+
+// Of the grants that the claims make of one range, a few that show the same overlaps. Two parties of each
+// kind will do, as one of them differs from any rival. The grants have no prefix yet.
+std::vector<Grant> sample_of(const std::vector<Claim>& claims, const std::set<size_t>& stored_around) {
+  std::vector<Grant> sample;
+  for (const Claim& claim : claims) {
+    const Opening& opening = *claim.opening;
+    const bool is_new =
+        std::ranges::none_of(stored_around, [&](size_t each) { return (*claim.before)[each]; });
+    const auto is_alike = [&](const Grant& each) {
+      return each.is_crowd == opening.is_crowd && each.is_new == is_new;
+    };
+    const auto alike = std::ranges::count_if(sample, is_alike);
+    if (alike == 0 || (alike == 1 && std::ranges::find_if(sample, is_alike)->party != opening.party))
+      sample.push_back({{}, opening.party, opening.target, opening.is_crowd, is_new});
+  }
+  return sample;
+}
+
+// The claims to each Addresses, in the order of the terms, so that a file always gets the same answer.
+std::vector<std::pair<Addresses, std::vector<Claim>>> claims_of(const Imports& imports,
+                                                                Precedents* precedents) {
+  std::vector<std::pair<Addresses, std::vector<Claim>>> claims;
+  std::map<Addresses, size_t> places;
+  std::set<std::tuple<size_t, const Party*, bool, const Precedents::Accepted*>> seen;
   for (const Opening& opening : imports.openings) {
-    const Rule& rule = imports.rules[opening.rule];
-    const std::optional<Family> family = rule.match().family;
-    const Accepted* before = precedents != nullptr ? &precedents->of(opening) : nullptr;
-    if (!seen.emplace(&rule.ranges(), family, opening.party, opening.is_crowd, before).second) continue;
-    for (const config::PrefixRange& range : rule.ranges()) {
-      if (family.value_or(range.prefix.family()) != range.prefix.family()) continue;
-      grants.push_back({range.prefix.network(), opening.party, opening.target, opening.is_crowd,
-                        before == nullptr || !before->covers(range)});
+    const Addresses addresses = imports.rules[opening.rule].addresses();
+    const size_t place = places.try_emplace(addresses, claims.size()).first->second;
+    if (place == claims.size()) claims.emplace_back().first = addresses;
+    const Claim claim{&opening, precedents != nullptr ? &precedents->of(opening) : nullptr};
+    if (seen.emplace(place, opening.party, opening.is_crowd, claim.before).second)
+      claims[place].second.push_back(claim);
+  }
+  return claims;
+}
+
+std::vector<Grant> grants_of(const Imports& imports, Precedents* precedents) {
+  // Most who share a target are the customers of one service, and thousands of them may use one long list.
+  const auto has_no_rival = [&](const Opening& each) {
+    return !each.is_crowd && each.party == imports.openings.front().party;
+  };
+  if (std::ranges::all_of(imports.openings, has_no_rival)) return {};
+  std::vector<Grant> grants;
+  for (const auto& [addresses, claims] : claims_of(imports, precedents)) {
+    std::map<std::set<size_t>, std::vector<Grant>> samples;
+    for (const config::PrefixRange& range : *addresses.ranges) {
+      if (!addresses.has(range)) continue;
+      const auto [sample, is_new] =
+          samples.try_emplace(precedents != nullptr ? precedents->around(range) : std::set<size_t>());
+      if (is_new) sample->second = sample_of(claims, sample->first);
+      for (const Grant& each : sample->second) grants.emplace_back(each).prefix = range.prefix.network();
     }
   }
   std::sort(grants.begin(), grants.end());
