@@ -24,6 +24,14 @@ constexpr size_t kTargetsInASweepStep = 256;
 // With its entries in the sets that name it.
 constexpr uint64_t kTableBytes = 400;
 constexpr uint64_t kTargetBytes = 48;
+// A table's first few targets are shared with other tables as a rule. Each further one needs a TargetUse.
+constexpr uint64_t kTargetUseBytes = 160;
+
+// Several steps visit all of a table's targets, and it keeps them until it is empty. So once it has this
+// many, a peer outside adds only those that are imported, which the site's own config limits.
+constexpr size_t kMostSpareTargets = 4096;
+// A peer's list of discarded targets takes at most this part of the memory. Then it has kEveryTarget.
+constexpr uint64_t kDiscardedDivisor = 64;
 
 constexpr Duration kLongestPauseInATable = 1s;
 
@@ -43,6 +51,15 @@ const Source* next_to_sweep(const RdTable& routes) {
     if (next == nullptr || source.routes < next->routes) next = &source;
   }
   return next;
+}
+
+// Removes those that do not pass, and returns them.
+Targets take_all_but(Targets& targets, absl::FunctionRef<bool(Target)> passes) {
+  Targets kept;
+  Targets taken;
+  for (const Target target : targets) (passes(target) ? kept : taken).push_back(target);
+  targets = std::move(kept);
+  return taken;
 }
 
 }  // namespace
@@ -134,7 +151,7 @@ void Rib::on_first_import(Target target) {
   news_.imports.emplace_back(target, true);
   for (const Ipv4Address address : discarding_) {
     Peer& peer = peers_.at(address);
-    if (!peer.discarded.contains(target)) continue;
+    if (!peer.discarded.contains(target) && !peer.discarded.contains(kEveryTarget)) continue;
     peer.lacking.insert(target);
     news_.peers.insert(address);
   }
@@ -149,7 +166,11 @@ void Rib::on_last_import(Ipv4Address client, Target target) {
 
 void Rib::note_discarded(Ipv4Address peer, const Targets& targets) {
   PagedSet<Target>& discarded = peers_.at(peer).discarded;
-  for (const Target target : targets) memory_bytes_ += discarded.insert(target) ? kTargetBytes : 0;
+  for (const Target target : targets) {
+    const bool fits = discarded.size() * kTargetBytes < memory_limit_ / kDiscardedDivisor;
+    memory_bytes_ +=
+        discarded.insert(fits || discarded.contains(target) ? target : kEveryTarget) ? kTargetBytes : 0;
+  }
   discarding_.insert(peer);
 }
 
@@ -217,17 +238,29 @@ bool Rib::would_gain_by_refresh(Ipv4Address peer) const {
 void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::span<const Prefix> prefixes,
                    bool external, std::optional<Time> held_until) {
   Peer& peer = peers_.at(address);
-  const Source::Kind kind{.peer = address,
-                          .from_client = peer.is_client,
-                          .external = external,
-                          .long_lived_stale = has_community(path, routing::kLlgrStale),
-                          .targets = targets_of(path)};
+  Source::Kind kind{.peer = address,
+                    .from_client = peer.is_client,
+                    .external = external,
+                    .long_lived_stale = has_community(path, routing::kLlgrStale),
+                    .targets = targets_of(path)};
   if (!kind.from_client && !keeps_unimported() && !is_imported(kind.targets)) {
     note_discarded(address, kind.targets);
     return withdraw(address, key, prefixes);
   }
+  // A target that nobody imports only spares a refresh when somebody comes to. While memory is short it
+  // counts for nothing, or each new one would pass for a small VPN. The route itself keeps all its targets.
+  const Table* known = tables_.find(key);
+  const size_t listed = known != nullptr ? known->targets.size() : 0;
+  const bool is_short = !has_room({}, kShareOfFreeMemory);
+  if (!kind.from_client && (is_short || listed + kind.targets.size() > kMostSpareTargets)) {
+    spent_ += kPathCost * kind.targets.size();
+    const Targets unlisted = take_all_but(kind.targets, [&](Target target) {
+      return imported_.contains(target) || (!is_short && known != nullptr && known->targets.contains(target));
+    });
+    if (!unlisted.empty()) note_discarded(address, unlisted);
+  }
   std::vector<Prefix> replacements;
-  if (!has_room(kind.targets, kShareOfFreeMemory)) {
+  if (is_short && !has_room(kind.targets, kShareOfFreeMemory)) {
     replacements = admit_replacements(kind, key, prefixes);
     prefixes = replacements;
   }
@@ -311,10 +344,13 @@ void Rib::remove_last_target(TableKey key, Table& table) {
   use.tables.erase(key);
   use.bytes -= table.charged_bytes;
   if (!table.subscribers.empty()) {
-    for (const Ipv4Address address : use.peers) {
-      if (Subscription* subscription = table.subscribers.find(address)) subscription->remove_target(target);
+    // ASBRs are among those that want every target.
+    for (const PagedSet<Ipv4Address>& peers : {use.peers, peers_that_want(kEveryTarget)}) {
+      for (const Ipv4Address address : peers) {
+        if (Subscription* subscription = table.subscribers.find(address)) subscription->remove_target(target);
+      }
+      spent_ += kVisitCost * peers.size();
     }
-    spent_ += kVisitCost * use.peers.size();
   }
   spent_ += kPathCost;
   drop_if_unused(target);
@@ -415,8 +451,9 @@ void Rib::add_counts(Ipv4Address peer, const RouteCounts& more, int sign) {
 void Rib::charge_targets(Table& table) {
   constexpr int64_t kSlackBytesForATarget = 16;
   const size_t targets = table.targets.size();
-  const uint64_t growth =
-      kTableBytes + 2 * kTargetBytes * targets + table.routes.memory_bytes() - table.charged_bytes;
+  const uint64_t target_bytes =
+      2 * kTargetBytes * targets + kTargetUseBytes * (targets - std::min(targets, kFewTargets));
+  const uint64_t growth = kTableBytes + target_bytes + table.routes.memory_bytes() - table.charged_bytes;
   const int64_t slack = targets > kFewTargets ? kSlackBytesForATarget * static_cast<int64_t>(targets) : 0;
   if (std::abs(static_cast<int64_t>(growth)) <= slack) return;
   table.charged_bytes += growth;

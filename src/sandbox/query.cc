@@ -101,7 +101,8 @@ json show_awaited(const border::Border& border, const json& arguments) {
   });
   const auto is_discarded = [&](const json& target) {
     return target.is_number_unsigned() && std::ranges::any_of(discarded, [&](const auto* targets) {
-             return targets->contains(border::Target{target.get<uint64_t>()});
+             return targets->contains(border::Target{target.get<uint64_t>()}) ||
+                    targets->contains(border::kEveryTarget);
            });
   };
   json answer{{"has_discarded", !discarded.empty()}, {"customers", json::array()}};

@@ -397,6 +397,84 @@ TEST_F(OneClient, ANewTargetNeedsARefreshOnlyIfItsRoutesWereDiscarded) {
   }
 }
 
+class ManyTargets : public OneClient {
+ protected:
+  static constexpr uint64_t kLimit = 64 << 20;
+  static constexpr uint32_t kEach = 400;
+
+  ManyTargets() {
+    rib.set_memory_limits(kLimit, kLimit / 4);
+    rib.add_interest(kClient, target(1));
+    rib.start_export(kClient, {kBothFamilies});
+  }
+
+  static Path path_number(uint32_t number) {
+    PathShape shape{{target(1)}};
+    for (uint32_t each = 0; each < kEach; ++each)
+      shape.targets.push_back(target(1000 + number * kEach + each));
+    return path_of(shape);
+  }
+
+  // Returns what that cost.
+  Cost offer(uint32_t path, uint32_t prefix_at, TableKey table = kTable) {
+    const Cost before = rib.spent();
+    const Prefix prefix = prefix_number(Family::ipv4, prefix_at);
+    rib.announce(kOutside, table, path_number(path), {&prefix, 1});
+    return rib.spent() - before;
+  }
+};
+
+TEST_F(ManyTargets, ThatOneRouteHasHadCostNeitherTimeNorMemory) {
+  for (uint32_t number = 0; number < 500; ++number) ASSERT_LT(offer(number, 1), kMillisecond) << number;
+  EXPECT_LT(rib.memory_bytes(), 3 << 20);
+  rib.sweep(kUnlimited);
+  pull(rib, kClient, view);
+  EXPECT_TRUE(view == (View{{{kTable.rd, prefix_number(Family::ipv4, 1)}, path_number(499)}}));
+}
+
+TEST_F(ManyTargets, OfManyRoutesInOneTableMakeNoStepLong) {
+  for (uint32_t number = 0; number < 500; ++number) ASSERT_LT(offer(number, number), kMillisecond) << number;
+  EXPECT_EQ(rib.routes(), 500);
+}
+
+TEST_F(ManyTargets, ThatNobodyImportsTakeLittleMemory) {
+  rib.set_memory_limits(kLimit, 0);
+  rib.remove_interest(kClient, target(1));
+  for (uint32_t number = 0; number < 500; ++number) offer(number, 1);
+  EXPECT_LT(rib.memory_bytes(), kLimit / 50);
+}
+
+TEST_F(ManyTargets, UnderManyRdsLeaveRoomForOtherVpns) {
+  rib.set_memory_limits(4 << 20, 0);
+  for (uint32_t number = 0; number < 500; ++number)
+    offer(number, 1, {config::RouteDistinguisher{100 + number}, Family::ipv4});
+  EXPECT_TRUE(std::ranges::equal(rib.lacking_targets(kOutside), std::set{target(1)}));
+  for (uint32_t number = 0; number < 3000; ++number) {
+    const Prefix prefix = prefix_number(Family::ipv4, number);
+    rib.announce(kClient, kTable, path_of({{target(2)}}), {&prefix, 1});
+  }
+  EXPECT_EQ(rib.counts(kClient).received, 3000);
+}
+
+// The first is still among the discarded targets, and the second came after that list was full.
+TEST_F(ManyTargets, ThatAreNotListedBringTheirRoutesToWhoeverImportsThemLater) {
+  for (const uint32_t wanted : {20, 99}) {
+    const Ipv4Address newcomer{wanted};
+    for (uint32_t number = 0; number < 100; ++number) offer(number, number);
+    rib = load<Rib>(save(rib)).value();
+    rib.add_peer(newcomer, true);
+    rib.add_interest(newcomer, target(1000 + wanted * kEach));
+    rib.start_export(newcomer, {kBothFamilies});
+    ASSERT_TRUE(rib.would_gain_by_refresh(kOutside));
+    rib.forget_discarded(kOutside);
+    for (uint32_t number = 0; number < 100; ++number) offer(number, number);
+    EXPECT_FALSE(rib.lacks_routes_of(kOutside));
+    rib.sweep(kUnlimited);
+    pull(rib, newcomer, view = {});
+    EXPECT_TRUE(view == (View{{{kTable.rd, prefix_number(Family::ipv4, wanted)}, path_number(wanted)}}));
+  }
+}
+
 TEST_F(OneClient, ATableCostsNothingForTheClientsThatImportOnlyTheDefaultRouteOfItsRd) {
   const auto cost_with = [&](uint32_t clients, uint64_t rd) {
     const TableKey key{config::RouteDistinguisher{rd}, Family::ipv4};
