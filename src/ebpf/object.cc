@@ -97,17 +97,14 @@ Result<> Object::load(const char* program) {
   return Ok{};
 }
 
-MutableBytes Object::map_array(const char* name, size_t spare_bytes) {
+MutableBytes Object::map_array(const char* name, MutableBytes room) {
   const bpf_map* array = find_array(object_, name);
   const size_t bytes = size_t{bpf_map__value_size(array)} * bpf_map__max_entries(array);
-  const auto page = static_cast<size_t>(sysconf(_SC_PAGESIZE));
-  const size_t all = spare_bytes == 0 ? bytes : (bytes + page - 1) / page * page + spare_bytes;
-  constexpr int kAccess = PROT_READ | PROT_WRITE;
-  void* memory = mmap(nullptr, all, kAccess, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (memory != MAP_FAILED)
-    memory = mmap(memory, bytes, kAccess, MAP_SHARED | MAP_FIXED, bpf_map__fd(array), 0);
+  PERCH_CHECK(room.empty() || room.size() >= bytes);
+  void* memory = mmap(room.data(), bytes, PROT_READ | PROT_WRITE, MAP_SHARED | (room.empty() ? 0 : MAP_FIXED),
+                      bpf_map__fd(array), 0);
   PERCH_CHECK(memory != MAP_FAILED);  // as with any other allocation
-  return mappings_.emplace_back(static_cast<uint8_t*>(memory), all);
+  return mappings_.emplace_back(static_cast<uint8_t*>(memory), std::max(bytes, room.size())).first(bytes);
 }
 
 Result<runtime::Descriptor> Object::attach_xdp(int device) const {

@@ -34,8 +34,8 @@ class Object {
   [[nodiscard]] int program() const { return program_; }
 
   // The memory is valid for as long as this object.
-  // `spare_bytes` of anonymous memory follow the array, at the end of what is returned.
-  MutableBytes map_array(const char* name, size_t spare_bytes = 0);
+  // With `room`, which is a mapping that it takes over, the array replaces the start of that.
+  MutableBytes map_array(const char* name, MutableBytes room = {});
   template <class T>
   std::span<T> map_array_of(const char* name) {
     const MutableBytes memory = map_array(name);

@@ -13,18 +13,28 @@ constexpr size_t kMaxCachedBytes = 256 << 10;
 constexpr size_t kMaxRetired = 128;
 constexpr size_t kTrimmedBytes = 2 << 20;  // less would split a huge page for good
 
+// The last Ref, and the longest record behind it.
+constexpr size_t kReachBytes = (size_t{1} << 32) + kTrimmedBytes;
+
 MutableBytes map_lazily(size_t size) {
-  void* block =
-      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PERCH_CHECK(block != MAP_FAILED);
+  const MutableBytes block = map_reach_of_refs(size).first(size);
   // Lookups are scattered, and even a prefetch waits for a miss in the TLB.
-  madvise(block, size, MADV_HUGEPAGE);
-  return {static_cast<uint8_t*>(block), size};
+  madvise(block.data(), size, MADV_HUGEPAGE);
+  return block;
 }
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
 
 }  // namespace
+
+MutableBytes map_reach_of_refs(size_t used_bytes) {
+  void* reach = mmap(nullptr, kReachBytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PERCH_CHECK(reach != MAP_FAILED && used_bytes <= kReachBytes);
+  // A small machine that does not overcommit memory refuses the first.
+  PERCH_CHECK(mprotect(reach, kReachBytes, PROT_READ | PROT_WRITE) == 0 ||
+              mprotect(reach, used_bytes, PROT_READ | PROT_WRITE) == 0);
+  return {static_cast<uint8_t*>(reach), kReachBytes};
+}
 
 Arena::Arena(MutableBytes block, uint32_t lanes)
     : Memory{block.data()}, size_(block.size()), lanes_(lanes), used_(kLanesAt + lanes * sizeof(Lane)) {
@@ -43,7 +53,7 @@ Arena::Arena(const Arena& first, MutableBytes behind)
 }
 
 Arena::~Arena() {
-  if (is_own_) munmap(base, size_);
+  if (is_own_) munmap(base, kReachBytes);
 }
 
 bool Arena::has_room(size_t size) {

@@ -23,6 +23,11 @@ struct Memory {
   }
 };
 
+// Maps the address space that any Ref could reach, zeroed, for the caller to unmap. A block at its start has
+// the bounds that the kernel's mask gives, at no cost to a packet: a wrong Ref leads to a wrong record, but
+// to no fault and no other memory. Only what is touched takes memory, and only `used_bytes` are meant to be.
+MutableBytes map_reach_of_refs(size_t used_bytes);
+
 // Shows readers a word, and all that was written before it.
 template <class T>
 void publish(T& shared, std::type_identity_t<T> value) {

@@ -6,6 +6,9 @@
 // frame that is; see fetch_ahead.h. It holds all of its key that the place does not, and its customer's
 // `cache_id`, so it is never taken for another.
 //
+// Whatever reads an entry as an answer, fills it or clears it takes its place from the customer's own record,
+// by place_of(). A place from anything else could be one that the writer does not clear, or another key's.
+//
 // Lanes fill the cache, and the writer empties it (route_cache_writer.h). A lane reserves the slot before it
 // walks the trie, and fills it only if the reservation still stands. The writer changes the trie before it
 // looks at the slot. So either the lane walks the new trie, or its answer is cleared.
@@ -58,6 +61,11 @@ PERCH_FIB_INLINE CachePlace cache_place(const Root& root, u64 own_mac, u32 key) 
           high ^ static_cast<u32>(own_mac * kOdd >> 48)};
 }
 
+template <class Memory>
+PERCH_FIB_INLINE CachePlace place_of(const Memory& memory, const VrfRecord& vrf, u32 key) {
+  return cache_place(memory.template at<Root>(0), once(vrf.mac), key);
+}
+
 // Added to the Ref in the cache_slot() of a customer's core circuit, as a hint that it has no entries.
 inline constexpr Ref kHasNoEntries = 1;
 
@@ -81,7 +89,7 @@ PERCH_FIB_INLINE bool has_longer_prefixes(const Memory& memory, Ref root, Key ad
 // overloads this.
 template <class Memory>
 PERCH_FIB_INLINE Match fill_cache(const Memory& memory, const Packet& p, Ref trie, u32 key, u32 id) {
-  const CachePlace place = cache_place(memory.template at<Root>(0), p.own_mac, key);
+  const CachePlace place = place_of(memory, memory.template at<VrfRecord>(p.vrf), key);
   u64& slot = memory.template at<u64>(place.slot);
   const u64 reserved = CacheEntry::reserved_by(p.lane).word;
   __atomic_exchange_n(&slot, reserved, __ATOMIC_SEQ_CST);
@@ -100,9 +108,10 @@ PERCH_FIB_INLINE Match fill_cache(const Memory& memory, const Packet& p, Ref tri
 // few from keys that are in use, and lanes seldom fight over one.
 template <class Memory>
 PERCH_FIB_INLINE Match find_cached(const Memory& memory, const Packet& p, Ref trie, u32 key) {
-  const u32 id = once(memory.template at<VrfRecord>(p.vrf).cache_id);
+  const VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  const u32 id = once(vrf.cache_id);
   if (id == 0) return {};
-  const CachePlace place = cache_place(memory.template at<Root>(0), p.own_mac, key);
+  const CachePlace place = place_of(memory, vrf, key);
   const CacheEntry entry{once(memory.template at<u64>(place.slot))};
   if (entry.id() == id && entry.mark() == place.mark) return entry.match();
   return scramble(p.now + key) >> 62 == 0 ? fill_cache(memory, p, trie, key, id) : Match{};

@@ -63,7 +63,7 @@ void RouteCacheWriter::forget_pe(Ref vrf, Ipv4Address pe) {
 void RouteCacheWriter::forget(const VrfRecord& vrf, uint32_t first_key, uint32_t keys) {
   __atomic_fetch_add(&arena_.at<Lane>(kLanesAt).sequence, 2, __ATOMIC_SEQ_CST);  // as a full barrier
   for (uint32_t i = 0; i < keys; ++i) {
-    u64& slot = arena_.at<u64>(cache_place(arena_.at<Root>(0), vrf.mac, first_key + i).slot);
+    u64& slot = arena_.at<u64>(place_of(arena_, vrf, first_key + i).slot);
     const CacheEntry entry{once(slot)};
     if (entry.word != 0 && (entry.id() == 0 || entry.id() == vrf.cache_id)) publish(slot, 0);
   }

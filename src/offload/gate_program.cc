@@ -3,6 +3,7 @@
 #include <bit>
 
 #include <bpf/libbpf.h>
+#include <unistd.h>
 
 #include "base/check.h"
 #include "base/datagram.h"
@@ -52,9 +53,10 @@ Result<std::unique_ptr<GateProgram>> GateProgram::load(Hook hook, const Settings
   if (const Result<> loaded = object.load(hook == Hook::xdp ? "perch_gate_xdp" : TcFilter::kProgram); !loaded)
     return loaded.error();
 
-  const MutableBytes memory = object.map_array("tables", fib::Fib::user_space_bytes());
-  self->tables_ = memory.first(settings.table_bytes);
-  self->overflow_ = memory.last(fib::Fib::user_space_bytes());
+  const size_t overflow_at = settings.table_bytes + sysconf(_SC_PAGESIZE);  // behind the longest record
+  const MutableBytes memory = fib::map_reach_of_refs(overflow_at + fib::Fib::user_space_bytes());
+  self->tables_ = object.map_array("tables", memory).first(settings.table_bytes);
+  self->overflow_ = memory.subspan(overflow_at, fib::Fib::user_space_bytes());
   self->lanes_ = 1 + cpus;
   self->uplink_ = object.map_array_of<Uplink>("uplink").data();
   self->uplink_->clock_offset_ns = *clock_offset / 1ns;

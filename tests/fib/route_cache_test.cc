@@ -143,6 +143,49 @@ TEST_F(RouteCache, ForgetsAPeThatGoes) {
   EXPECT_FALSE(is_known_pe(memory_, record, packet));
 }
 
+// A sandbox that is recovering asks so for each packet from the backbone.
+TEST_F(RouteCache, KeepsNothingOfALookUpOnceThePeHasGone) {
+  const auto vrf = add_customer(1);
+  const auto knows_pe = [&] {
+    return vrf->look_up(Time{++now_ * 1ns}, test::ip("10.1.0.1"), kPe).knows_sender;
+  };
+  ASSERT_TRUE(vrf->apply({}, {.pes = {{kPe, 1h}}}));
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(knows_pe());
+  ASSERT_TRUE(vrf->apply({}, {.pes = {{kPe, 0s}}}));
+  const Root& root = memory_.at<Root>(0);
+  EXPECT_EQ(std::ranges::count(std::span(&memory_.at<u64>(root.route_cache), root.route_cache_mask + 1), 0U),
+            root.route_cache_mask + 1);
+  EXPECT_FALSE(knows_pe());
+}
+
+TEST(WrongOffsets, CauseNoFaultInUserSpace) {
+  Fib fib;
+  const std::unique_ptr<Vrf> vrf = Vrf::create(fib, config_of(1));
+  vrf->begin_overlay();
+  ASSERT_TRUE(vrf->apply({}, table_of(1)));
+  const Grantor owner = fib.add_grantor();
+  fib.renew(owner, kNever);
+  vrf->set_lease({{{{owner, owner}}}});
+  vrf->set_usable(true);
+  const test::Sent sent = from_west({.from = "10.1.0.1", .to = "10.2.0.1"});
+  const auto decided = [&] {
+    const UserFrame frame{sent.bytes};
+    Packet packet{
+        .vni = raw(kWest), .via = kSwitch.value, .frame_bytes = static_cast<u32>(sent.bytes.size())};
+    decide_batch(fib.memory(), {&frame, 1}, {&packet, 1});
+    return packet;
+  };
+  ASSERT_EQ(decided().verdict, Verdict::send);
+  u64& best = fib.memory().at<GroupRecord>(decided().route.value).best;
+  const u64 right = best;
+  for (u64 ref = UINT32_MAX - 63; ref > 1 << 24; ref -= 1 << 24) {
+    best = Hop::of(Hop::neighbour, ref, 0).word;
+    EXPECT_NE(decided().verdict, Verdict::send);
+    count(fib.memory().at<Traffic>(ref).sent_bytes, 1);
+  }
+  best = right;
+}
+
 TEST_F(RouteCache, TakesNoRouteForThePeWhoseAddressIsItsKey) {
   const auto vrf = add_customer(1);
   warm(*vrf, 0x0a010001);

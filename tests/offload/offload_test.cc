@@ -357,6 +357,7 @@ TEST_F(Verifier, GivesTablesThatGoOnInUserSpaceBehindTheKernelsBlock) {
     ASSERT_TRUE(vrf->apply({}, {.routes = {{{last, 32}, fib::kToEast}}}));
   }
   EXPECT_EQ(vrf->look_up({}, last).next_hops.size(), 1U);
+  EXPECT_EQ(tables.memory().at<fib::VrfRecord>(UINT32_MAX - 63).customer++, 0U) << "no Ref leads out of it";
 }
 
 TEST_F(Verifier, TakesBothProgramsWithTheLargestTablesInHalfItsSteps) {
