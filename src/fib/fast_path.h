@@ -302,7 +302,8 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
     if (p.is_from_asbr == 0 && !is_known_pe(memory, vrf, p)) return drop(memory, p, Drop::unknown_pe);
     constexpr u32 kBottomOfStack = 0x100;
     const u32 other_bits = tunnel.label_entry >> 12 ^ once(vrf.label);  // see config::public_label()
-    is_from_internet = other_bits == 1 && (once(vrf.public_prefixes[0]) | once(vrf.public_prefixes[1])) != 0;
+    is_from_internet = other_bits == 1 && p.is_from_asbr == 0 &&
+                       (once(vrf.public_prefixes[0]) | once(vrf.public_prefixes[1])) != 0;
     if ((other_bits != 0 && !is_from_internet) || (tunnel.label_entry & kBottomOfStack) == 0)
       return drop(memory, p, Drop::wrong_label);
   }

@@ -177,7 +177,9 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) 
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
   const config::Label label{mpls->label};
+  // No ASBR is sent the routes that have the public label.
   is_from_internet_ = label == config::public_label(interfaces_.label()) &&
+                      !interfaces_.is_asbr(tunnel_source_) &&
                       !interfaces_.config().outline().customer.public_prefixes.empty();
   if ((label != interfaces_.label() && !is_from_internet_) || !mpls->bottom) return Drop::wrong_label;
   auto packet = wire::parse_ip(mpls->payload);

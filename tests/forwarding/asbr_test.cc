@@ -154,6 +154,14 @@ TEST_F(Asbrs, MaySendOnlyToACustomerWhoseRoutesTheyAreSent) {
   EXPECT_EQ(edge.drops(), "labelled 2");
 }
 
+TEST_F(Asbrs, MayNotSendUnderTheLabelOfThePublicPrefixes) {
+  config.customer.public_prefixes = {prefix("10.1.0.0/16")};
+  edge.configure(config);
+  EXPECT_THAT(from(kFirst, inward), testing::SizeIs(1));
+  EXPECT_THAT(from(kFirst, inward, {raw(config::public_label(config::Label{100}))}), IsEmpty());
+  EXPECT_EQ(edge.drops(), "wrong_label 1");
+}
+
 TEST_F(Asbrs, MaySendNoOtherLabelNoStackAndNoTunnel) {
   for (const wire::MplsEntry entry : {wire::MplsEntry{0}, {99}, {101}, {.label = 100, .bottom = false}})
     EXPECT_THAT(from(kFirst, inward, entry), IsEmpty());
