@@ -6,6 +6,7 @@
 #include "config/remote_pes.h"
 #include "fib/policer.h"
 #include "fib/route_cache.h"
+#include "fib/way_back.h"
 
 namespace perch::fib {
 namespace {
@@ -103,6 +104,7 @@ bool Circuits::configure(const config::Router& config) {
   publish(vrf.mac, mac);
   publish(vrf.core_address, customer.identity.address.value_or(Ipv4Address{}).value);
   publish(vrf.label, raw(customer.identity.label.value_or(config::Label{})));
+  vrf.has_one_vpn = has_one_vpn(customer);
   publish(vrf.circuits, customer.circuits.size() + 1);
   // A bucket's debt is a time, which means nothing at another rate.
   if (vrf.data_pps != customer.limits.data_pps) publish(vrf.data.paid_until, 0);

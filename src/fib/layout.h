@@ -361,7 +361,9 @@ struct alignas(64) VrfRecord {
   PuntBuckets punts;                           // what the circuits borrow from
   PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
 
-  u32 customer;  // the writer's
+  // The writer's.
+  u32 customer;
+  u32 has_one_vpn;  // see way_back.h
 };
 
 // The kernel takes a customer over from user space flow by flow, so that it overtakes no packet: it goes on

@@ -5,16 +5,13 @@
 
 #include "config/asbrs.h"
 #include "config/packed.h"
-#include "config/remote_pes.h"
+#include "fib/way_back.h"
 #include "routing/table.h"
 
 namespace perch::forwarding {
 
-// Tenants admit each other in pairs, so two PEs that such a customer admits may be strangers, even if they
-// use the same targets.
 inline bool may_know_strangers(const config::Packed& config) {
-  const config::Customer& customer = config.outline().customer;
-  return customer.internet != config::Internet::gateway && config::has_partners(customer.vpn);
+  return fib::may_know_strangers(config.outline().customer);
 }
 
 inline bool allows_transit(const routing::Table& table, const config::Packed& config) {

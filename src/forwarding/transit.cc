@@ -22,6 +22,42 @@ std::span<const routing::NextHop> avoid_leaving_gateway(const routing::Table& ta
   return !others.empty() && next_hop_of_flow(others, hash).is_internet ? others : next_hops;
 }
 
+// What fib/way_back.h asks of a table.
+struct WaysBack {
+  using NextHops = std::span<const routing::NextHop>;
+
+  const routing::Table& table;
+  const Interfaces& interfaces;
+  const IpAddress& source;
+  Ipv4Address sender;
+
+  [[nodiscard]] routing::FibReader routes() const { return {table, interfaces.config().route_targets()}; }
+  [[nodiscard]] NextHops at_sender() const { return routes().lookup_at_pe(source, sender).next_hops; }
+  [[nodiscard]] NextHops to_internet() const {
+    if (const NextHops back = at_sender(); !back.empty()) return back;
+    // It has been drained.
+    const std::vector<Ipv4Address> others = table.gateways_in_service(source.family);
+    return others.empty() ? NextHops() : routes().lookup_at_pe(source, others.front()).next_hops;
+  }
+  [[nodiscard]] NextHops onward() const {
+    const NextHops next_hops = lookup_from_backbone(table, interfaces.config(), source, sender).next_hops;
+    return lead_to_backbone(next_hops) ? next_hops : NextHops();
+  }
+  // The sender exports one of our import targets, and imports one of our export targets. So a route that has
+  // all of either kind is of the sender's own VPN.
+  [[nodiscard]] NextHops in_senders_vpn() const {
+    if (table.known_pes().expiry_of(sender) != kNever || !allows_transit(table, interfaces.config()))
+      return {};
+    const config::Vpn& vpn = interfaces.config().outline().customer.vpn;
+    const bool has_all =
+        routes().carries_all(source, vpn.import_targets) || routes().carries_all(source, vpn.export_targets);
+    return has_all ? table.lookup(source) : NextHops();
+  }
+  [[nodiscard]] bool is_asbr(const routing::NextHop& hop) const {
+    return interfaces.is_asbr(hop.address.v4());
+  }
+};
+
 }  // namespace
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
@@ -128,51 +164,13 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
   return no_way || exit.takes_packets_from(packet.source, interfaces_) ? no_way : Drop::not_public;
 }
 
-// The source of a packet from the backbone may be forged, so its answer goes to no PE that the packet itself
-// could not have reached.
 std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& source) const {
   const routing::Table& table = forwarder_.table_;
-  const auto best = forwarder_.next_hops_to(now_, source);
-  const config::Packed& config = interfaces_.config();
-  const auto at_sender = [&] {
-    return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, tunnel_source_).next_hops;
-  };
-  if (is_from_internet_ && std::ranges::none_of(best, &routing::NextHop::is_internet)) {
-    if (const auto back = at_sender(); !back.empty()) return back;
-    // It has been drained.
-    const std::vector<Ipv4Address> others = table.gateways_in_service(source.family);
-    if (others.empty()) return {};
-    return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, others.front()).next_hops;
-  }
-  if (!lead_to_backbone(best)) return best;
-  const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
-  if (sender != best.end()) return {sender, 1};
-  // Only with one tenant and one target each way are all PEs of one VPN, as a split hub's two halves are to
-  // its spoke.
-  const config::Vpn& vpn = config.outline().customer.vpn;
-  const bool has_one_vpn =
-      !may_know_strangers(config) && vpn.import_targets.size() <= 1 && vpn.export_targets.size() <= 1;
-  const auto is_asbr = [this](const routing::NextHop& hop) { return interfaces_.is_asbr(hop.address.v4()); };
-  const bool is_from_asbr = interfaces_.is_asbr(tunnel_source_);
-  if (is_from_asbr || std::ranges::any_of(best, is_asbr)) {
-    const auto back = at_sender();
-    return back.empty() && is_from_asbr && has_one_vpn && std::ranges::all_of(best, is_asbr) ? best : back;
-  }
-  // answer() keeps these to the Internet, where any gateway will do.
-  if (is_from_internet_) return best;
-  // No route shows whose PE that is.
-  if (is_one_way_pe(now_, tunnel_source_, interfaces_, table) && has_one_vpn) return best;
-  const auto onward = lookup_from_backbone(table, config, source, tunnel_source_).next_hops;
-  if (lead_to_backbone(onward)) return onward;
-  if (const auto back = at_sender(); !back.empty() || may_know_strangers(config)) return back;
-  // The sender exports one of our import targets, and imports one of our export targets. So a route that has
-  // all of either kind is of the sender's own VPN.
-  const routing::FibReader routes(table, config.route_targets());
-  const bool is_imported = table.known_pes().expiry_of(tunnel_source_) == kNever && table.allows_transit();
-  if (is_imported &&
-      (routes.carries_all(source, vpn.import_targets) || routes.carries_all(source, vpn.export_targets)))
-    return table.lookup(source);
-  return {};
+  const fib::Sender sender{tunnel_source_, interfaces_.is_asbr(tunnel_source_), is_from_internet_,
+                           is_one_way_pe(now_, tunnel_source_, interfaces_, table)};
+  return fib::next_hops_back(forwarder_.next_hops_to(now_, source), sender,
+                             fib::has_one_vpn(interfaces_.config().outline().customer),
+                             WaysBack{table, interfaces_, source, tunnel_source_});
 }
 
 // For our answer to a packet from the backbone. Of equal-cost paths it takes the one to the PE that sent the
