@@ -177,6 +177,7 @@ void BfdEngine::forget(Customer& customer) {
   if (customer.bfd.is_covered || customer.bfd.is_loading()) agenda_.wake(customer.id);
   if (customer.vrf) customer.vrf->bfd().clear();
   customers_.erase(customer.id);
+  due_.erase({customer.bfd.poll_at, customer.id});
   customer.bfd = {};
 }
 
@@ -272,16 +273,23 @@ void BfdEngine::end(Time now, Customer& customer, BfdSession& session, Ending ho
 }
 
 // RFC 5880, 6.8.6, for a session that is Up.
-bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
+BfdEngine::Fate BfdEngine::hear(Time now, Customer& customer, const Circuit& circuit,
+                                const wire::Frame& frame) {
   if (customer.bfd.has_doubts) note_sign_of_life(customer, frame);
   const std::optional<Arrival> arrival = parse(frame);
   BfdSession* session = arrival ? customer.bfd.find(arrival->source, arrival->packet) : nullptr;
   if (session == nullptr || session->has_ended() || session->entry.port != arrival->port ||
       !may_come_by(customer, session->entry, frame.port.vni))
-    return false;
+    return Fate::passed;
   read_kernel(now, customer, *session);
   wire::BfdPacket packet = arrival->packet;
   const bool has_failed = packet.state <= BfdState::down;
+  // The packets that the session's timers call for always pass, so no flood can end it. Others prove nothing.
+  const bool is_early = clock(now) - session->heard_at < peers_interval(*session) / 2;
+  if (is_early && !has_failed &&
+      !customer.control_policer.admit_unproven(now, customer.attachment, circuit,
+                                               ControlPolicer::Unproven::bfd, frame.bytes.size()))
+    return Fate::refused;
   if (!has_failed) packet.diagnostic = {};
   const bool is_new = std::exchange(session->heard, packet) != packet;
   session->heard_at = clock(now);
@@ -305,7 +313,7 @@ bool BfdEngine::hear(Time now, Customer& customer, const wire::Frame& frame) {
     ++taken_;
     customer.count_received(frame);
   }
-  return is_taken;
+  return is_taken ? Fate::taken : Fate::passed;
 }
 
 // Its packet may have come before any stall since the last look.
@@ -359,6 +367,7 @@ bool BfdEngine::follow(Time now, Customer& customer) {
 void BfdEngine::wake(Customer& customer, Time at) {
   if (at >= customer.bfd.poll_at || !customer.bfd.runs_since) return;
   customers_.try_emplace(customer.id, &customer);
+  due_.erase({customer.bfd.poll_at, customer.id});
   due_.emplace(customer.bfd.poll_at = at, customer.id);
 }
 
@@ -373,14 +382,10 @@ Time BfdEngine::clock(Time now) {
 Time BfdEngine::poll(Time now) {
   clock(now);
   const uint64_t sent_before = sent_;
-  while (!due_.empty() && due_.top().first <= now) {
-    const auto [at, id] = due_.top();
-    due_.pop();
-    const auto found = customers_.find(id);
-    if (found != customers_.end() && found->second->bfd.poll_at == at) run(now, *found->second);
-  }
+  while (!due_.empty() && due_.begin()->first <= now)
+    run(now, *customers_.at(due_.extract(due_.begin()).value().second));
   if (sent_ != sent_before) egress_.flush();
-  return promised_at_ = due_.empty() ? kNever : due_.top().first;
+  return promised_at_ = due_.empty() ? kNever : due_.begin()->first;
 }
 
 void BfdEngine::run(Time now, Customer& customer) {

@@ -2,7 +2,7 @@
 
 // Runs the BFD sessions that are Up, for all customers whose gate this is. README.md has the rules.
 
-#include <queue>
+#include <absl/container/btree_set.h>
 
 #include "base/metrics.h"
 #include "fib/stream.h"
@@ -26,9 +26,16 @@ class BfdEngine {
   void on_message(Time now, const node::Link& owner, Customer& customer, const fib::BfdMessage& message);
   void on_owners_packet(Customer& customer, Epoch epoch, const wire::Frame& frame);
 
-  // For each control frame. True if the sandbox has nothing to learn from it.
-  bool take(Time now, Customer& customer, const wire::Frame& frame) {
-    return !customer.bfd.empty() && customer.bfd.runs_since && hear(now, customer, frame);
+  enum class Fate : uint8_t {
+    passed,   // on to the policer, and then the sandbox
+    taken,    // the sandbox has nothing to learn from it
+    refused,  // it is over the customer's limit
+  };
+
+  // For each control frame.
+  Fate take(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+    return !customer.bfd.empty() && customer.bfd.runs_since ? hear(now, customer, circuit, frame)
+                                                            : Fate::passed;
   }
 
   // After any change of the customer's steering, lease or members. Returns whether its sessions would outlast
@@ -42,7 +49,7 @@ class BfdEngine {
  private:
   struct Round;
 
-  bool hear(Time now, Customer& customer, const wire::Frame& frame);
+  Fate hear(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void read_kernel(Time now, Customer& customer, BfdSession& session);
   void leave_kernel(Time now, Customer& customer, BfdSession* session);
   void apply(Time now, Customer& customer, Epoch epoch, const fib::BfdChanges& changes);
@@ -63,9 +70,7 @@ class BfdEngine {
   Reachability& paths_;
   node::Agenda& agenda_;
   Random random_;
-  // An entry counts only if it is the customer's `poll_at`.
-  using Due = std::pair<Time, CustomerId>;
-  std::priority_queue<Due, std::vector<Due>, std::greater<>> due_;
+  absl::btree_set<std::pair<Time, CustomerId>> due_;  // each customer's `poll_at`
   absl::flat_hash_map<CustomerId, Customer*> customers_;
   Time ran_at_{};
   Time promised_at_ = kNever;

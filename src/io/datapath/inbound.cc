@@ -290,8 +290,10 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
       return drop(Drop::control_limit);
     note_tested(customer, frame.port);
   } else if (*plane == Plane::control) {
-    const bool is_taken = bfd_.take(now, customer, frame);
-    if (!is_taken && !admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
+    const BfdEngine::Fate fate = bfd_.take(now, customer, circuit, frame);
+    const bool is_taken = fate == BfdEngine::Fate::taken;
+    if (fate == BfdEngine::Fate::refused || (!is_taken && !admits_control(now, customer, circuit, frame)))
+      return drop(Drop::control_limit);
     if (!circuit.is_core && !is_taken) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
     if (!is_multicast(frame)) {
       reachability_.note_unicast(now, frame);
@@ -353,7 +355,11 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
   const absl::Cleanup remind = [&] {
     if (reminds) remind_switch(now, customer, *circuit, frame.port.via, /*draws_answer=*/!circuit->is_core);
   };
-  if (*plane == Plane::control && bfd_.take(now, customer, frame)) return;
+  if (*plane == Plane::control) {
+    const BfdEngine::Fate fate = bfd_.take(now, customer, *circuit, frame);
+    if (fate == BfdEngine::Fate::refused) return drop(Drop::control_limit);
+    if (fate == BfdEngine::Fate::taken) return;
+  }
   // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
   const bool is_for_earlier_turn =
       term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);
