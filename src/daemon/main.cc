@@ -4,7 +4,6 @@
 #include "daemon/etcd/external.h"
 #include "daemon/etcd/tls_proxy.h"
 #include "daemon/export/export.h"
-#include "daemon/huge_heap.h"
 #include "daemon/roles.h"
 #include "manual/manual.h"
 #include "ownership/solo.h"
@@ -57,7 +56,6 @@ int run(Role role, const Arguments& arguments) {
     config->name = ownership::solo_name(config->name, config->solo_for);
     config->solo_port = arguments.solo_port;
   }
-  if (role == Role::host) grow_heap_by_huge_pages();
   const runtime::Logging logging(config->name, config->log_level);
   const auto ran = run_node(*config, role);
   if (!ran) {
