@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include <grpcpp/server_builder.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
@@ -143,23 +144,49 @@ TEST_F(Etcd, TakesTheLargestTransactionAndRefusesALargerOne) {
             Outcome::refused);
 }
 
+// Takes a pulse's beats at once, and keeps them. So their number does not depend on how fast etcd commits,
+// and none can land after its pulse has ended.
+class BeatRecorder final : public pb::KV::Service {
+ public:
+  BeatRecorder() : server_(grpc::ServerBuilder().RegisterService(this).BuildAndStart()) {}
+
+  [[nodiscard]] std::shared_ptr<pb::KV::Stub> stub() const {
+    return pb::KV::NewStub(server_->InProcessChannel({}));
+  }
+
+  std::vector<pb::TxnRequest> stop() {
+    server_->Shutdown();
+    return beats_;
+  }
+
+  grpc::Status Txn(grpc::ServerContext* /*context*/, const pb::TxnRequest* request,
+                   pb::TxnResponse* /*response*/) override {
+    const std::scoped_lock lock(mutex_);
+    beats_.push_back(*request);
+    return grpc::Status::OK;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<pb::TxnRequest> beats_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
 TEST_F(Etcd, APulseBeatsOnlyForALeaderThatIsWorkingAndNotForEver) {
   ASSERT_EQ(commit({.puts = {{keys::kLeader, "us"}}}).outcome, Outcome::committed);
-  // As in a controller, the pulse is given a member that has answered. A handshake would take from its
-  // second.
-  const std::shared_ptr member = pb::KV::NewStub(open_channel(cluster_.endpoints[0], cluster_.tls));
-  grpc::ClientContext context;
-  limit_call(context, 30s);
-  pb::RangeResponse answer;
-  ASSERT_TRUE(member->Range(&context, quorum_probe(""), &answer).ok());
+  Client member(cluster_.endpoints[0], cluster_.tls);
+  // Counts the beats that write something, once the real etcd is given them.
   const auto beats_while = [&](const std::string& leader, Duration longest_step, const auto& step) {
-    const StoreRevision before = read(keys::kLeader)->revision;
+    BeatRecorder recorder;
     {
       Pulse pulse("", longest_step);
-      pulse.use(member);
+      pulse.use(recorder.stub());
       pulse.begin_step(leader);
       step();
     }
+    const StoreRevision before = read(keys::kLeader)->revision;
+    for (const pb::TxnRequest& beat : recorder.stop())
+      EXPECT_TRUE(member.call(&pb::KV::Stub::Txn, beat, 30s));
     return raw(read(keys::kLeader)->revision) - raw(before);
   };
   const auto spin = [] {
