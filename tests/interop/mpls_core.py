@@ -11,12 +11,13 @@ if they passed on one PE's routes.
 
 import atexit
 import json
+import os
 import sys
 from pathlib import Path
 from typing import Any
 
 from guide import steps
-from mpls_router import MplsRouter
+from mpls_router import OTHER_CORES, MplsRouter
 from perch_site import Site
 from routers import Bird
 from world import Machine, World, eventually
@@ -115,6 +116,8 @@ class Asbr(MplsRouter):
 
 class MplsCore:
     def __init__(self, world: World, asbrs: int = 1, **site: Any) -> None:
+        self._cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, OTHER_CORES or self._cores)  # all that we start inherits it
         self.world, self.site = world, Site(world, **site)
         self.asbrs = [Asbr(world, self.site, number + 1) for number in range(asbrs)]
         self.gateway = world.machine("gateway")
@@ -186,6 +189,7 @@ class MplsCore:
         return int(next(each for each in circuits if each["name"] == circuit)["drops"].get(reason, 0))
 
     def close(self) -> None:
+        os.sched_setaffinity(0, self._cores)
         for asbr in self.asbrs:
             asbr.close()
         assert not self.site.crashed()

@@ -19,6 +19,8 @@ from world import ENVIRONMENT, Machine
 
 DAEMONS = ("zebra", "staticd", "bfdd", "bgpd")
 MODULES = ("virtio_pci", "virtio_net", "mpls_router", "mpls_iptunnel", "mpls_gso", "vrf")
+# One thread emulates the whole router, its BFD included, so that must never wait behind the test's other processes.
+*OTHER_CORES, EMULATORS_CORE = sorted(os.sched_getaffinity(0))
 PORTS = ("core", "ce0", "ce1")
 INIT = f"""#!/bin/busybox sh
 /bin/busybox mkdir -p /proc /sys /dev /tmp /var/tmp /var/run/frr /etc/frr /etc/pam.d /applets
@@ -83,7 +85,8 @@ class MplsRouter:
             ip link set core mtu 9000 master lan up""")
         # Without RDRAND, a daemon stalls for a second when it first needs a random number.
         self._qemu = subprocess.Popen(
-            switch.command("exec qemu-system-x86_64 -accel tcg -cpu qemu64,+rdrand -m 512 -nodefaults "
+            switch.command(f"exec taskset -c {EMULATORS_CORE} "
+                           "qemu-system-x86_64 -accel tcg -cpu qemu64,+rdrand -m 512 -nodefaults "
                            f"-display none -no-reboot -serial stdio -kernel {kernel} -initrd initrd "
                            f"-append 'console=ttyS0 quiet loglevel=1 panic=-1 mitigations=off' {' '.join(cards)}"),
             env=ENVIRONMENT, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, start_new_session=True)
