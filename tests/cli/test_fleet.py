@@ -15,6 +15,8 @@ from perch_program import Perch
 sys.path.append(str(Path(__file__).parents[1] / "web"))
 from running_site import eventually, running_fleet
 
+pytestmark = pytest.mark.alone  # its 18 nodes have one share of the cores, and a site that is short of CPU is not healthy
+
 SITES = ["site-0", "site-1", "site-2"]
 
 

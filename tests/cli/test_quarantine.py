@@ -74,6 +74,7 @@ def connections(perch, name):
     return {peer["peer"]: peer.get("session", {}).get("local_port") for peer in peers}
 
 
+@pytest.mark.alone  # the others must be copied again between the two crashes
 @pytest.mark.parametrize("poison", [CRASH, HANG])
 def test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session(tmp_path, poison):
     scenario = tmp_path / "three-hosts.yaml"

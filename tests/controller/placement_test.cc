@@ -293,7 +293,7 @@ TEST(Placement, GivesNoSeatToANodeOfAFormatThatTheSiteCannotUse) {
   TestSite site({.hosts = 5, .newer_format = {"host-4"}});
   site.provision("branch", 20);
   EXPECT_EQ(site.node("host-4")["holds"], 0);
-  EXPECT_THAT(site.move("branch-0", "host-4").message(), testing::HasSubstr("speaks formats 7-7"));
+  EXPECT_THAT(site.move("branch-0", "host-4").message(), testing::HasSubstr("speaks formats 8-8"));
 }
 
 TEST(Placement, GivesShadowsAsSoonAsThereIsASecondHost) {

@@ -14,7 +14,7 @@ from mpls_core import FAMILIES, FAR, NEAR, MplsCore
 from test_patching import Machines, patch
 from world import World, eventually
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]
 
 
 @pytest.fixture(scope="module")

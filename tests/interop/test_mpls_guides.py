@@ -62,6 +62,7 @@ class Reader:
 
 
 @pytest.mark.alone
+@pytest.mark.heavy
 def test_the_pages_can_be_followed(world: World) -> None:
     with closing(MplsCore(world)) as core:
         reader = Reader(core)

@@ -8,7 +8,7 @@ import pytest
 
 from lab_program import BIN, Lab, broken
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]
 
 SITE = """
 fleet: {controllers: 1, io_nodes: 1, hosts: 3}

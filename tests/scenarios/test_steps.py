@@ -4,7 +4,7 @@ import pytest
 
 from lab_program import FILES, ROOT, play
 
-pytestmark = pytest.mark.alone  # they are judged in real time
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]  # they are judged in real time
 
 
 def held(tmp_path, name):

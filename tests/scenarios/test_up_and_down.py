@@ -11,7 +11,7 @@ import pytest
 
 from lab_program import BIN, Lab
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]
 
 SITE = """
 fleet: {controllers: 1, io_nodes: 2, hosts: 3}

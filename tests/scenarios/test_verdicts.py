@@ -9,7 +9,7 @@ import pytest
 
 from lab_program import broken, play, start
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]
 
 # The step tells the test that time 0 has passed.
 SITE = """

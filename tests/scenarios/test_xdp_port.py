@@ -6,7 +6,8 @@ import pytest
 
 from lab_program import play
 
-pytestmark = [pytest.mark.alone, pytest.mark.skipif(os.geteuid() != 0, reason="kernel programs need root")]
+pytestmark = [pytest.mark.alone, pytest.mark.heavy,
+              pytest.mark.skipif(os.geteuid() != 0, reason="kernel programs need root")]
 
 SITE = """
 name: xdp
