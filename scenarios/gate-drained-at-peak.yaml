@@ -9,5 +9,5 @@ customers:
 bgp: {hold_s: 9}
 load: {pps: 2000000, sizes: imix, customer_skew: 1.1, prefix_skew: 1.0, churn_per_s: 10000, config_changes_per_s: 10}
 steps:
-  - {at_s: 18, drain: [io-0], may_be_refused: true}
+  - {at_s: 18, drain: [io-0]}
 run_s: 32

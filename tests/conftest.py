@@ -38,14 +38,20 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_makereport(item, call):
     """Excuses a failed assertion only if its text or its message has the symptom that a `known_bug` mark names.
 
-    A control, which has that word among its parameters' ids, is never excused."""
+    A marked test that passes has failed, so that no mark outlives its bug. If the bug shows only `sometimes`, the test
+    is listed as an unexpected pass instead. A control, which has that word among its parameters' ids, has no mark."""
     report = (yield).get_result()
-    if call.when != "call" or not report.failed or not call.excinfo.errisinstance(AssertionError):
+    marks = list(item.iter_markers("known_bug"))
+    if call.when != "call" or not marks or "control" in item.name.partition("[")[2]:
         return
-    if "control" in item.name.partition("[")[2]:
-        return
-    failure = f"{call.excinfo.traceback[-1].statement}\n{call.excinfo.value}"
-    for mark in item.iter_markers("known_bug"):
-        bug, symptom = mark.args
-        if re.search(symptom, failure):
-            report.outcome, report.wasxfail = "skipped", bug
+    if report.passed:
+        if certain := [mark.args[0] for mark in marks if not mark.kwargs.get("sometimes")]:
+            report.outcome = "failed"
+            report.longrepr = f"This test does not show the known bug {certain[0]}. If that is fixed, remove the mark."
+        else:
+            report.wasxfail = f"{marks[0].args[0]} did not show this time"
+    elif report.failed and call.excinfo.errisinstance(AssertionError):
+        failure = f"{call.excinfo.traceback[-1].statement}\n{call.excinfo.value}"
+        for bug, symptom in (mark.args for mark in marks):
+            if re.search(symptom, failure):
+                report.outcome, report.wasxfail = "skipped", bug

@@ -4,7 +4,8 @@
 
 One entry for each bug, grouped by what an operator would see. Ids in one row were found separately. A test that is
 expected to fail names its bug by one of them. A *limit* cannot be fixed, or is not worth its price:
-[the guarantees](../../docs/guarantees.md#limits) state each.
+[the guarantees](../../docs/guarantees.md#limits) state each. An *obsolete* bug was never mended: its cause is in a
+release from which no present build upgrades.
 
 ## One customer's routes or packets reach another, or two nodes serve one customer
 
@@ -75,7 +76,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](public-prefix-check-fails-open.md) | fixed |
 | SX3 | [A partner that was no longer imported could send for 120 s](removed-partner-still-sends.md) | fixed |
 | SX9 | [A service's sandbox answered a one-way partner's packets to a stranger](one-way-partner-reaches-a-stranger.md) | fixed |
-| SX9b | [Within one tenant, a one-way PE can have a sandbox answer to another PE](service-that-looks-like-a-spoke.md) | limit |
+| SX9b | [Within one tenant, a one-way PE can have a sandbox answer to another PE](service-that-looks-like-a-spoke.md) | open |
 | SX10 | [Undoing a sale sent the seller's router the buyer's routes](undone-sale-leaks.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bmp-shows-foreign-routes.md) | fixed |
@@ -372,6 +373,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | DL3b | [After a live upgrade of two joined sites, one's border B still gave a lost customer only 25 s](upgraded-site-is-not-known-to-heed-ages.md) | fixed |
 | DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](multihop-changed.md) | fixed |
 | EX1 | [With no leader, restarted sandboxes send the reflectors more than `recovery_updates_per_s`](leaderless-hosts-exceed-the-budget.md) | open |
+| EX1b | [A replaced border exceeds `recovery_updates_per_s` if its table would take over 75 s](border-exceeds-the-budget.md) | open |
 | EX2 | [Behind borders, a recovery's withdrawals reached the reflectors at any rate](borders-withdrawals-exceed-the-budget.md) | fixed |
 | EX3 | [When a large customer was lost for good, a reflector on a slow link lost the other customers' routes too](slow-reflector-loses-live-routes.md) | fixed |
 | EX4 | [A border's peer that names very many targets is sent routes that it did not ask for](many-memberships-get-every-route.md) | open |
@@ -462,6 +464,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](late-reflector-waits-for-an-absent-sandbox.md) | open |
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](lost-cease-is-not-repeated.md) | fixed |
 | KN29a, KN29 | [In a gate's move, the packets of one circuit passed those of another](new-gate-teaches-circuits-one-by-one.md) | fixed |
+| KN29b | [A gate's planned move can reorder two packets if the way to the gates is slow](gate-move-reorders-beside-punts.md) | open |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](rpki-fails-open-after-a-move.md) | fixed |
 | KN40b | [An invalid route is accepted if its customer loses both hosts while the RPKI caches are down](restart-forgets-rpki-data.md) | fixed |
 | KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](exports-beyond-a-gateways-limit.md) | fixed |
@@ -503,6 +506,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](damaged-datagrams-hide-a-bad-link.md) | fixed |
 | OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](kernel-path-has-another-next-hop.md) | fixed |
 | OV1 | [A gate's move reordered packets if the old gate was behind](lagging-old-gate-reorders-packets.md) | fixed |
+| OV9 | [Packets are reordered when the gate's table takes over from an owner that is late](table-overtakes-a-late-owner.md) | open |
 | PA1 | [A route that is newer than a move's checks can come twice](new-route-in-a-change-of-pair.md) | limit |
 | PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](evpn-router-moves-to-another-leaf.md) | fixed |
 | PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](evpn-old-route-draws-packets-back.md) | fixed |
@@ -627,6 +631,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD6 | [A route went back if a border lagged by over 10 s](route-goes-back-after-a-long-lag.md) | fixed |
 | XD6b | [A route can go back once if one border lags and the other fails](route-goes-back-when-the-faster-border-is-lost.md) | open |
 | XD6c | [If one reflector alone moved a route to a PE that then died, packets went there for up to 110 s](withdrawn-copy-outlives-its-pe.md) | fixed |
+| XD6d | [A withdrawn route can stay in use for 110 s while one border lags](withdrawn-copy-stands-in.md) | open |
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](drained-reflector-picks-the-standby.md) | fixed |
@@ -641,7 +646,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | YD2 | [A customer with the RD of another vendor's PE hid that PE's route from another tenant, if its own was the better](customer-first-hides-another-pe.md) | fixed |
 | YF1 | [Disabling a circuit deprecated its hosts' IPv6 addresses, though a second router served the LAN](other-routers-subnet-is-taken-back.md) | fixed |
 | YF2 | [After `bfd` is taken off a neighbour but not off its router, an outage of 5 s still resets the session once](bfd-that-is-off-resets.md) | fixed |
-| YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](rollback-after-bfd-is-taken-off.md) | fixed |
+| YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](rollback-after-bfd-is-taken-off.md) | obsolete |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](overtaken-replies-lose-a-path.md) | fixed |
@@ -791,7 +796,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bfd-removal-resets.md) | fixed |
-| VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](claim-outlives-the-way-back.md) | fixed |
+| VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](claim-outlives-the-way-back.md) | obsolete |
 | VC2 | [A host that goes back to a slow RPKI cache raises no alert](slow-cache-raises-no-alert.md) | fixed |
 | VF4 | [If gate, owner and shadow stalled and only the owner returned, the outage on record was too short](stall-of-three-is-recorded-as-short.md) | fixed |
 | VP2 | [A renamed tenant is refused a target that its partner has given up](renamed-partner-is-refused-a-target.md) | open |
@@ -860,9 +865,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](churn-holds-up-drain.md) | fixed |
 | K13 | [One flooded frame makes a later move of the gate reset BFD](flooded-frame-resets-bfd.md) | fixed |
 | KN16 | [An I/O node was "safe to switch off" while a switch whose stations do not answer still pointed at it](drained-while-a-quiet-switch-points-there.md) | fixed |
+| KN16b | [A drain exits 0, and a patch goes on, while a silent switch may still point at the node](drain-ends-beside-an-untested-switch.md) | open |
 | KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](new-leader-forgets-the-peak.md) | fixed |
 | L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](drain-blocked-for-room.md) | fixed |
-| LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](upgrade-stalls-a-borders-hosts.md) | fixed |
+| LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](upgrade-stalls-a-borders-hosts.md) | obsolete |
 | LK3 | [A host behind a narrow switch port lost its customers' shadows for good, and its drain never ended](narrow-port-stops-copies.md) | fixed |
 | LK6 | [A drain moved a customer to an I/O node that had already found its own path lossy](drain-onto-a-path-known-as-lossy.md) | fixed |
 | LS1 | [A gate's move is begun again and again while its table loads](slow-table-restarts-a-gates-move.md) | fixed |
@@ -906,7 +912,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB5 | [`perch patch --resume` emptied a file that was no log](resume-empties-another-file.md) | fixed |
 | ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](drain-waits-without-a-reason.md) | fixed |
 | ZE3 | [One customer's flood blocks its gate's drain, though the other gate is empty](one-flood-blocks-a-drain.md) | fixed |
-| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](way-back-with-large-borders.md) | fixed |
+| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](way-back-with-large-borders.md) | obsolete |
 | ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](large-border-gets-no-shadow.md) | fixed |
 
 ## A restore, rollback or recovery does not work by itself
@@ -1002,6 +1008,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G613 | [On busy machines, a command gives up before controllers that have all restarted have a leader](command-gives-up-on-restarted-controllers.md) | fixed |
 | G617 | [A session with fast BFD is reset when the machine that a site shares with its router stalls](machine-stall-resets-fast-bfd.md) | open |
 | G618 | [Behind borders, a large customer whose routes changed walked its whole table again and again](holds-walk-the-whole-table.md) | fixed |
+| HP1 | [Huge pages took a chance share of a full host's memory](huge-pages-take-a-hosts-margin.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](growth-past-memory.md) | fixed |
@@ -1046,6 +1053,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V24 | [A packet from the backbone still paid for every path and next hop of its prefix](packets-search-all-paths.md) | fixed |
 | W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](backlog-starved-in-a-feed.md) | fixed |
 | WI1 | [A gate that is a little short of time drops all of its busiest customer's packets](shedding-drops-more-than-the-excess.md) | fixed |
+| WN1 | [A light customer's packets wait at the gate while flooders fill its host's window](light-customer-waits-behind-flooders.md) | open |
 | Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](starved-gate-meets-its-hosts.md) | fixed |
 | Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](no-notice-after-many-restarts.md) | fixed |
 | Z20 | [One node that was kept from its core cost its customers their BFD sessions](starved-member-costs-bfd.md) | fixed |

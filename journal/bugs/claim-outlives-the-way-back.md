@@ -1,6 +1,6 @@
 # A public prefix that is given up after a way back to 0.2.0 stays claimed
 
-Bug VA3. Fixed. Effect: status.
+Bug VA3. Obsolete. Effect: status.
 
 **Found by** an independent test of [the fix for KN37b](silent-holder-loses-its-prefix.md), VA3.
 

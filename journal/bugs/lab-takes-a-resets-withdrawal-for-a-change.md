@@ -24,4 +24,4 @@ So Perch forwarded by what it had been told, and had told its peers. The lab alr
 
 An independent review found that this excuses more than before, but no new kind of packet: under the same lapse, one that was sent later was excused already.
 
-**Test.** The same seed at that commit passes with the fix, with the same digest. **No quick test fails without it,** as later commits moved the timing.
+**Test.** The same seed at that commit passes with the fix, with the same digest. `UnheardRouters.AreNotTakenForHeardByTheLateWithdrawalsOfTheirReset` in `tests/lab/checker_test.cc` plays the story by itself.

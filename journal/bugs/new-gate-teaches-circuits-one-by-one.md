@@ -16,7 +16,7 @@ Having the lab compare the order only within a circuit was rejected, as that is 
 
 **Fix.** In a planned move the new gate holds the data until the owner has answered, which comes with its announcements, or for 10 ms.
 
-**Test.** `ParkedOrPunted.ARecallWhileTheGateChangesLosesNothing` in tests/sim/parking_test.cc (of 0.2.1), unchanged.
+**Test.** `ParkedOrPunted.ARecallWhileTheGateChangesLosesNothing` in tests/sim/parking_test.cc (of 0.2.1). It is now in `tests/sim/punts_test.cc`, and [fails again](gate-move-reorders-beside-punts.md).
 
 **Cost.** A gate's planned move delays packets by one more round trip to the owner. A switch still learns circuits apart if the owner takes over 10 ms,
 if the announcements are paced because there are many, or if it is an EVPN leaf, which goes by routes.

@@ -1,6 +1,6 @@
 # Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router
 
-Bug YF3. Fixed. Effect: routing.
+Bug YF3. Obsolete. Effect: routing.
 
 **Found by** an independent test of the fixes to circuits, YF3.
 

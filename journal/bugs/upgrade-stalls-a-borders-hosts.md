@@ -1,6 +1,6 @@
 # A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size
 
-Bug LD6. Fixed. Effect: drain.
+Bug LD6. Obsolete. Effect: drain.
 
 **Found by** an independent test under load, LD6.
 

@@ -1,6 +1,6 @@
 # A patch back to 0.2.0 stops half way if the borders are large
 
-Bug ZF1. Fixed. Effect: drain.
+Bug ZF1. Obsolete. Effect: drain.
 
 **Found by** an independent test of [the upgrade step for large borders](upgrade-stalls-a-borders-hosts.md), ZF1.
 

@@ -15,7 +15,7 @@ from .checker.record import load
 from .checker.verdict import Verdict
 from .doctor import Doctor
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]
 both_backbones = pytest.mark.parametrize("backbone", [[], ["--direct"]], ids=["borders", "direct"])
 FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had closed a new session and lost [^\n]*kill_forwarders"
 
@@ -40,7 +40,7 @@ def test_a_short_run_behind_borders_is_clean():
     audit("--minutes", "0.6")
 
 
-@pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}")
+@pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}", sometimes=True)
 def test_a_flood_at_slow_gates_costs_no_other_customer_a_packet():
     audit("--direct", "--minutes", "0.05", "--tour", "overload", "--seed", "31021")
 
@@ -63,7 +63,8 @@ def missed(folder, doctorings):
         return list(itertools.compress(doctorings, pool.map(functools.partial(is_missed, folder), doctorings)))
 
 
-@pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
+@pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}",
+                       sometimes=True)
 def test_every_check_fails_on_a_doctored_record(tmp_path):
     folder = guests_folder = tmp_path / "all"
     done = play("--direct", "--minutes", "0.6", "--keep", folder)

@@ -136,6 +136,15 @@ TEST_F(BudgetOfA, GivesWayByAsLittleAsAReplacementsTableNeedsToPrecedeEndOfRib) 
   EXPECT_LE(most, 5 * kRoutes / 70 * 5 / 4);
 }
 
+TEST_F(BudgetOfA, HoldsForAReplacementsTableThatIsTooLargeForIt) {
+  const KnownBug bug("EX1b", "exceeds its share");
+  replace(1s, {.clients = {{office, 0s, {}, {target(1)}}, {bystander, 0s, {}, {target(2)}}}});
+  run_for(4s);
+  announce(office, 1, {{target(1)}}, 0x20000, 4 * kRoutes);
+  send_tables();
+  EXPECT_LE(watch(80s), share * 5 / 4) << "the border exceeds its share";
+}
+
 TEST_F(BudgetOfA, HoldsForTheWithdrawalsOfARestartedClient) {
   restart_office_with_no_routes();
   const size_t most = watch(10s);

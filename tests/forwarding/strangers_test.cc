@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "edge.h"
 
 namespace perch::test {
@@ -202,6 +203,16 @@ TEST_F(Strangers, GetNoAnswersToThePacketsOfAPartnerThatOffersNoRoute) {
   EXPECT_THAT(answers(), MatchesRegex(".* at 203.0.113.22, icmp .*")) << "it is a split hub's spoke";
   vpn.shared_targets = {{kBanks, {"*"}}};
   EXPECT_EQ(answers(), "");
+}
+
+TEST_F(Strangers, OfOneTenantGetNoAnswersThroughAServiceThatLooksLikeASpoke) {
+  const KnownBug bug("SX9b", "the bank gets the answer");
+  config.customer.vpn = {.import_targets = {kBanks}, .export_targets = {kAcmes}};
+  config.customer.vpn.tunnel_sources = {prefix("203.0.113.55/32")};
+  edge.configure(config);
+  const Buffer ping = icmp("10.22.0.1", "192.0.2.1", wire::kEchoRequest);
+  EXPECT_EQ(send(kCore, labelled("203.0.113.55", "100.64.0.10", 100, ping)), "")
+      << "the bank gets the answer";
 }
 
 TEST_F(Strangers, OnTheInternetTakeNoPrivatePacketsByAShortPrefix) {

@@ -24,11 +24,17 @@ def run_suite(folder, source, *options):
     ("assert False, f'3 {\"RESETS\".lower()}'", "1 xfailed"),
     ("resets = 0\n    assert False, 'a wrong route'", "1 failed"),
     ("raise KeyError('resets')", "1 failed"),
-    ("pass", "1 passed"),
+    ("pass", "1 failed"),
 ])
 def test_a_known_bug_excuses_only_its_symptom(tmp_path, body, outcome):
     done = run_suite(tmp_path, f"import pytest\n@pytest.mark.known_bug('X', 'resets')\ndef test_it():\n    {body}\n")
     assert outcome in done.stdout and done.returncode == (outcome == "1 failed")
+
+
+def test_a_bug_that_shows_only_sometimes_is_named_when_it_does_not(tmp_path):
+    done = run_suite(tmp_path, "import pytest\n@pytest.mark.known_bug('X', 'resets', sometimes=True)\n"
+                               "def test_it():\n    pass\n", "-rX")
+    assert "X did not show this time" in done.stdout and done.returncode == 0
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")

@@ -118,7 +118,7 @@ def test_an_export_target_that_the_reflector_does_not_know_costs_no_route(world,
         backbone.assert_no_reset()
 
 
-@pytest.mark.known_bug("R31", "updates_received")
+@pytest.mark.known_bug("R31", "updates_received", sometimes=True)  # GoBGP may tell the stranger last
 def test_gobgp_sends_no_withdrawal_to_another_vpn(world):
     with closing(Backbone(world, Bird, reflector=Gobgp)) as backbone:
         near, far = add_site(backbone, "near", A), add_site(backbone, "far")

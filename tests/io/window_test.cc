@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "../forwarding/frames.h"
+#include "../known_bug.h"
 #include "io/datapath/dispatcher.h"
 #include "slow_socket.h"
 
@@ -90,6 +91,46 @@ TEST_F(Window, ALightCustomerHasItsTurnBesideAFlooder) {
   answer(costly);
   poll();
   EXPECT_EQ(answer(light), 100u);
+}
+
+TEST_F(Window, EachOfManyFloodersAtOneHostHasItsTurn) {
+  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 2000);
+  for (Customer& each : customers) answer(each);
+  std::map<CustomerId, size_t> frames;
+  for (int window = 0; window < 20; ++window) {
+    poll();
+    size_t in_window = 0;
+    for (Customer& each : customers) {
+      const size_t own = answer(each);
+      frames[each.id] += own;
+      in_window += own;
+    }
+    EXPECT_LE(in_window, 800U + 20 * 5);
+  }
+  for (const auto& [id, own] : frames) EXPECT_GE(own, 5U) << "customer " << raw(id);
+}
+
+TEST_F(Window, ManyFloodersAtOneHostLeaveEachSomeOfEveryWindowAndALightCustomerItsWay) {
+  const KnownBug bug("WN1", "has to wait");
+  for (int i = 0; i < 20; ++i) offer(add_customer(1000), 2000);
+  for (int window = 0; window < 3; ++window, poll()) {
+    for (Customer& each : customers) EXPECT_GE(answer(each), 5U) << "a flooder has to wait";
+  }
+  Customer& light = add_customer(10);
+  offer(light, 400);
+  EXPECT_EQ(answer(light), 400U) << "the light customer has to wait";
+}
+
+TEST_F(Window, ManyCustomersJustUnderTheirWindowsDoNotAddUpAtOneHost) {
+  for (int i = 0; i < 40; ++i) add_customer(1000);
+  for (int round = 0; round < 3; ++round) {
+    for (Customer& each : customers) offer(each, 399);
+    poll();
+    size_t frames = 0;
+    for (Customer& each : customers) frames += answer(each);
+    EXPECT_GT(frames, 0U);
+    EXPECT_LE(frames * customers.front().attachment.acl_cost() / kMillisecond, 30U) << "ms, round " << round;
+  }
 }
 
 // Every other gate may be doing the same to that host.

@@ -669,6 +669,42 @@ TEST(UnheardRouters, LoseTheirRoutesWithoutAMisdeliveryThoughTheyNoticeLate) {
   EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
 }
 
+// A reset's withdrawals reach a reflector late, when the router is back and has withdrawn some of those
+// routes itself. The sandbox has yet to read that, and rightly forwards by them.
+TEST(UnheardRouters, AreNotTakenForHeardByTheLateWithdrawalsOfTheirReset) {
+  Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0, full_feeds: 0}]",
+          "{pps: 4000, churn_per_s: 100}");
+  rig.begin();
+  std::vector<Frame> late;
+  rig.doctor = [&](const Frame& frame) {
+    frame.port.vni == kCoreVni&& frame.segment() ? late.push_back(frame) : rig.deliver(frame);
+  };
+  const uint64_t sessions = rig.shard().progress().established;
+  rig.configure(0, 0, [](nlohmann::json& config) { config["neighbours"][0]["shutdown"] = true; });
+  rig.run_for(100ms);
+  // One reflector gets them at once, and then lacks the routes. So the reset is not over when the router is
+  // back.
+  std::vector<Frame> withdrawals;
+  for (const Frame& frame : std::exchange(late, {})) {
+    const bool is_prompt = wire::parse_ethernet(frame.bytes).value().destination == peer_mac(0);
+    is_prompt ? rig.deliver(frame) : withdrawals.push_back(frame);
+  }
+  rig.configure(0, 0);
+  for (int i = 0; i < 300 && rig.shard().progress().established < sessions; ++i) rig.run_for(10ms);
+  ASSERT_EQ(rig.shard().progress().established, sessions);
+  rig.run_for(50ms);
+  rig.loses = [](const Frame& frame) { return frame.port.vni != kCoreVni && frame.segment(); };
+  rig.run_for(300ms);
+  for (const Frame& frame : withdrawals) rig.deliver(frame);
+  rig.run_for(500ms);
+  rig.doctor = nullptr;
+  rig.loses = nullptr;
+  for (const Frame& frame : late) rig.deliver(frame);
+  rig.run_for(5s);
+  const Record record = rig.finish();
+  EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
+}
+
 // The sandbox hears its routers all along, but for a hold time they get no acknowledgement.
 TEST(UnheardRouters, ExcuseNoWrongExitIfTheirSessionsSurvive) {
   Rig rig("[{group: a, count: 1, routes: 4000, from_backbone: 0, sessions: 4, hold_s: 9}]");

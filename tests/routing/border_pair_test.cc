@@ -787,6 +787,14 @@ TEST_P(EitherLeads, NoRouteGoesBackThoughEachIsAheadWithAnother) {
   EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2));
 }
 
+TEST_P(EitherLeads, AWithdrawnCopyIsOutOfUseWithinTenSeconds) {
+  const KnownBug bug("XD6d", "still forwards");
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kNone});
+  wait(10s);
+  EXPECT_NE(seen[0].back(), 2) << "the withdrawn copy still forwards";
+}
+
 TEST_P(EitherLeads, NorThoughTheFasterLosesItsSessionWhileTheOtherLags) {
   const KnownBug bug("XD6b", "seen");
   for (const size_t side : {fast, slow}) send(side, {1});

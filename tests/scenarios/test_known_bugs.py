@@ -9,7 +9,8 @@ from lab_program import FILES, Lab
 pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real time, or overload the machine
 
 
-@pytest.mark.known_bug("L8", r"assert \(124, |'promise': '(run|load|forwarding|expect)'")  # 124 is the timeout's
+@pytest.mark.known_bug("L8", r"assert \(124, |'promise': '(run|load|forwarding|expect)'",
+                       sometimes=True)  # 124 is the timeout's
 def test_a_site_that_is_short_of_cpu_settles(tmp_path):
     """Stands for scenarios/fleet-on-one-machine.yaml, which needs the whole machine."""
     one_core = ("timeout", "90", "taskset", "-c", str(min(os.sched_getaffinity(0))))

@@ -1,5 +1,6 @@
 // A switch has a static entry that names the gate, and sends nothing while that gate is drained.
 
+#include "../known_bug.h"
 #include "lab/model/addresses.h"
 #include "seats_fixture.h"
 #include "wire/ip_frame.h"
@@ -74,6 +75,16 @@ TEST_F(QuietSwitch, ThatMayNotHaveFollowedIsNamedByTheOldGatesDrainAndTheStatus)
     EXPECT_EQ(answer.at("untested").at(0)["customers"], Json::array({plan.customer(0).local_name}));
   is_quiet = false;
   EXPECT_TRUE(becomes("nodes/" + gate.name(), "/drain/state", "blocked"));
+}
+
+TEST_F(QuietSwitch, ThatMayNotHaveFollowedHoldsUpTheOldGatesDrain) {
+  const KnownBug bug("KN16b", "the drain has ended");
+  start_customers();
+  const Machine& gate = holder_of("gate");
+  pin_to(gate);
+  call("POST", "drain", {{"nodes", {gate.name()}}});
+  const auto is_done = [&] { return get("nodes/" + gate.name())["drain"]["state"] == "done"; };
+  EXPECT_FALSE(timeline.run_until(15s, is_done, 100ms)) << "the drain has ended";
 }
 
 }  // namespace
