@@ -81,6 +81,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [take-away-first](take-away-first.md) | What a revision adds stays dark until all that it or an earlier one removed has left the sandbox and its gate. The sandbox needs to know nothing of sales or tenants for that. |
+| [targets-of-a-table](targets-of-a-table.md) | Beyond 4,096 targets for one RD, and while memory is short, a peer outside adds only those that the site imports. The others are remembered as those of discarded routes are, so a new import brings a refresh. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 | [two-borders-copies](two-borders-copies.md) | A sandbox still infers which copy is older, under [numbered rules](../src/border/rules.md) that Spin checks. Following one border for each RD lost in the model. |
 | [what-a-border-waits-for](what-a-border-waits-for.md) | A border follows each pointer for many prefixes at once, which takes two fifths off a route and half off a change. Its pages keep their format, and replay is only a little cheaper than the owner's work. |
@@ -179,6 +180,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
 | [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
 | [upgrade-from-the-first-release](upgrade-from-the-first-release.md) | Controllers are restarted first, and then all other nodes together. Sessions restart gracefully, and forwarding stops for 1 to 3 s. |
+| [which-site-is-meant](which-site-is-meant.md) | In a fleet, a customer's name picks a site only if nothing else in the command points to another. Otherwise `perch` refuses. |
 
 ## Security
 

@@ -68,6 +68,9 @@ release from which no present build upgrades.
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](restored-customer-leaves-no-hold.md) | fixed |
+| QC12 | [With no host, one partner's payload reached another, inside the gate's ICMP error](gates-error-reaches-another-partner.md) | fixed |
+| QC15 | [An ASBR's frames were taken under a customer's Internet label too](asbr-sends-under-the-public-label.md) | fixed |
+| QJ6 | [Two applies at once gave one public prefix to two tenants](two-applies-give-out-one-prefix.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](election-before-a-restore.md) | fixed |
 | SG1 | [A site passes packets between an ASBR and customers that are not `external`](site-passes-an-asbrs-packets-on.md) | fixed |
 | SG2 | [An answer to a forged source reaches a stranger behind another ASBR](answer-goes-by-another-asbr.md) | fixed |
@@ -128,6 +131,11 @@ release from which no present build upgrades.
 | OS7 | [Just after members were removed by hand, a change was acknowledged on one disk](acknowledged-on-one-disk.md) | fixed |
 | OS9 | [With the first name server down, a controller never reached an etcd that is given by name](etcd-behind-a-dead-name-server.md) | fixed |
 | OW2, OW3 | [A linked folder, or a variable that was not set, deleted customers](folder-and-empty-variable-delete-customers.md) | fixed |
+| QJ3 | [A file of 147 kB with chains made the leader take 2.3 GB](chains-take-the-leaders-memory.md) | fixed |
+| QJ4 | [Checking one service's file took the site's API away for over a minute](partners-check-stalls-the-leader.md) | fixed |
+| QO7 | [An admin's `perch confirm` that came too late kept another token's trial](late-confirmation-keeps-anothers-trial.md) | fixed |
+| QO11 | [One site's folder, applied with `--prune`, deleted another site's customers](folder-prunes-another-site.md) | fixed |
+| QO15 | [Undoing a customer's deletion in one site deleted its namesake in another](rollback-hits-a-namesake.md) | fixed |
 | RF1 | [Two good controllers of three did not regain a quorum while the third was down](majority-waits-for-the-dead-controller.md) | fixed |
 | S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](sole-survivor.md) | fixed |
 | S2 | [A site whose config took over a second to load never had a leader again](slow-load.md) | fixed |
@@ -268,6 +276,8 @@ release from which no present build upgrades.
 | Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](gate-and-host-lost.md) | limit |
 | Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](no-copy-drops-packets.md) | fixed |
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](two-hosts-stall.md) | fixed |
+| QJ7 | [One route of an ASBR crashed hosts, if it kept coming with other route targets](asbrs-targets-crash-hosts.md) | fixed |
+| QK3 | [After a ping in a recovery, one /24 lost most of its packets, and they could crash the gate](ping-poisons-the-route-cache.md) | fixed |
 | RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](owner-standby-and-leader.md) | fixed |
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](no-owner-and-no-withdrawal.md) | open |
 | RU2 | [With three racks and uneven load, gates move to and fro every second](relieved-gate-is-sent-back.md) | fixed |
@@ -763,6 +773,17 @@ release from which no present build upgrades.
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](earlier-tc-filter.md) | fixed |
 | PX8b, PX8c | [An earlier tc filter that takes only some packets away from the fast path went unseen](filter-takes-some-switches-from-the-kernel.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](deletion-not-in-effect.md) | fixed |
+| QO6 | [A folder of files that `perch get` had just printed was refused as out of date](fresh-files-conflict-together.md) | fixed |
+| QO10 | [`perch find` missed the descriptions of policies, prefix lists and ACLs](find-misses-descriptions.md) | fixed |
+| QO14 | [Under a leader of 0.2.1, `history --customer` and `find` answered wrongly](earlier-leader-overlooks-a-question.md) | fixed |
+| QW1 | [The status called a stopped patch running, and advised an undrain that was refused](stopped-patch-advises-a-refused-undrain.md) | fixed |
+| QW2 | [A mistyped filter of events looked like a quiet site](mistyped-filter-finds-no-events.md) | fixed |
+| QW3 | [To an expired token, the page showed a site without customers](expired-token-sees-an-empty-site.md) | fixed |
+| QW4 | [A customer whose circuits were all disabled was shown as serving](disabled-customer-is-called-serving.md) | fixed |
+| QW5 | [The page did not say that counts may lack packets](page-hides-a-gap-in-counts.md) | fixed |
+| QW6 | [On a phone, an event's age was broken within its number](age-is-broken-on-a-phone.md) | fixed |
+| QW7 | [The search did not find a circuit's name, though its box offers that](search-misses-circuits-names.md) | fixed |
+| QW8 | [Five lesser faults of the page](lesser-faults-of-the-page.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](in-effect-in-a-recovery.md) | fixed |
 | RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](incidents.md) | fixed |
@@ -895,6 +916,10 @@ release from which no present build upgrades.
 | PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](flooding-switch-blocks-a-drain.md) | fixed |
 | PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](command-restarts-twice.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](switch-misses-new-gate.md) | fixed |
+| QO2 | [A resumed patch took a wave in one site while another repeated its failed check](resume-spreads-a-failed-patch.md) | fixed |
+| QO3 | [`--resume --only io` forgot a failed check, and called the patch finished](resume-for-another-role-forgets.md) | fixed |
+| QO12 | [With `--timeout 0`, a patch began a wave in the last seconds of its window](endless-timeout-fits-any-window.md) | fixed |
+| QO13 | [With over 128 `borders.peers`, the way back to 0.2.1 stopped half way](way-back-with-many-border-peers.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](copy-charged-to-customer.md) | fixed |
 | SX14 | [A gate's planned move reordered packets as the kernel took over](kernel-overtakes-user-space.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](flooding-begins-after-move.md) | limit |
@@ -953,6 +978,8 @@ release from which no present build upgrades.
 | LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](era-waits-for-ever.md) | fixed |
 | OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](lineage-dropped.md) | fixed |
+| QO1 | [`perch confirm` and `perch disable` failed while a portal changed other customers](confirmation-starves-beside-a-portal.md) | fixed |
+| QO4 | [A restore did not say that it had brought a trial back](restore-hides-a-trial.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](fence-without-a-record.md) | fixed |
 | S12 | [A large apply that was not confirmed was never rolled back](large-trial.md) | fixed |
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](replaces-key.md) | fixed |
@@ -1046,6 +1073,7 @@ release from which no present build upgrades.
 | O13 | [A slow shadow holds up routing for 25 s](slow-shadow-holds-routing.md) | fixed |
 | OV2 | [A gate that had been overloaded called its paths lossy or lost](overloaded-gate-blames-its-paths.md) | fixed |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](waking-hosts-are-failed-over.md) | fixed |
+| QD4 | [BFD with Poll set was under no limit, and grew an I/O node's memory](bfd-is-under-no-limit.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](best-own-path-for-each-packet.md) | fixed |
 | SM2 | [Half-way through a new table, the leader gave its room to others](plan-shrinks-in-mid-table.md) | fixed |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](memory-jump-blames-next.md) | fixed |
