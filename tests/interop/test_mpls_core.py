@@ -148,6 +148,8 @@ def test_a_patch_of_every_role_tells_the_asbr_nothing_and_loses_nothing(world: W
         before = asbr.sessions(), core.near.connections(), core.far.connections()
         pings = [Ping(core.near.machine, FAR["ipv4"]), Ping(core.far.machine, NEAR["ipv6"])]
         status, output = patch(core.site)
+        # The far office's sessions do not touch Perch, so only the emulator's stall can have reset them.
+        assert core.far.connections() == before[2], f"the emulated ASBR has stalled\n{output}"
         assert status == 0 and sorted(machines.names()) == sorted(core.site.addresses), output
         for ping in pings:
             ping.stop()
