@@ -1072,6 +1072,7 @@ release from which no present build upgrades.
 | NT5 | [A starved gate can take a sound path for lost, which spends its customers' standbys](false-path-down-spends-the-standbys.md) | open |
 | O13 | [A slow shadow holds up routing for 25 s](slow-shadow-holds-routing.md) | fixed |
 | OV2 | [A gate that had been overloaded called its paths lossy or lost](overloaded-gate-blames-its-paths.md) | fixed |
+| OV10 | [A flow can be reordered as its gate's overload begins and ends](overload-changes-a-flows-way.md) | open |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](waking-hosts-are-failed-over.md) | fixed |
 | QD4 | [BFD with Poll set was under no limit, and grew an I/O node's memory](bfd-is-under-no-limit.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](best-own-path-for-each-packet.md) | fixed |

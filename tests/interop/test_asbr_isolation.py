@@ -187,7 +187,7 @@ def answers_to_the_second_vpn(net: Core, exported: list[int]) -> list[bytes]:
         return [frame for frame in arrivals(ping, asbr.port) if int.from_bytes(frame[14:18]) >> 12 == label]
 
     eventually(lambda: "10.3.0.0/24" in service.router.prefixes() and bool(answers_to(FAR_HOST, 101)))
-    return answers_to("10.3.0.1", 102)
+    return next(filter(None, (answers_to("10.3.0.1", 102) for _ in range(10))), [])
 
 
 @pytest.mark.known_bug("AB4", "a stranger was answered")

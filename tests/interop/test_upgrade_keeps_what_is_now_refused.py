@@ -5,17 +5,17 @@ from contextlib import closing
 
 import pytest
 from border_network import Network, vpn
-from earlier_builds import LAST_RELEASE, programs_of
+from earlier_builds import LAST_RELEASE, RELEASE_0_2_1, programs_of
 from test_upgrade_reprocesses_routes import install
 from world import World, eventually
 
-pytestmark = pytest.mark.long
+pytestmark = [pytest.mark.long, pytest.mark.parametrize("release", [LAST_RELEASE, RELEASE_0_2_1])]
 
 HEAD = "10.1.0.0/24"
 
 
-def test_both_stay_through_an_upgrade_and_the_way_back_once_the_new_keys_are_out(world: World) -> None:
-    earlier = f"{programs_of(LAST_RELEASE)}/perchd"
+def test_both_stay_through_an_upgrade_and_the_way_back_once_the_new_keys_are_out(world: World, release: str) -> None:
+    earlier = f"{programs_of(release)}/perchd"
     with closing(Network(world, perchd=earlier, fast_path="udp")) as net:
         net.core_config["remote_subnets"] = []
         head, branch = net.add("head", HEAD, tenant="bank", vpn=vpn(1)), net.add("branch", tenant="bank", vpn=vpn(1))
@@ -40,7 +40,8 @@ def test_both_stay_through_an_upgrade_and_the_way_back_once_the_new_keys_are_out
 
 
 @pytest.mark.parametrize("adds_a_customer", [True, False], ids=["a_customer_is_added", "control"])
-def test_a_leader_of_the_last_release_does_not_drop_the_new_keys(world: World, adds_a_customer: bool) -> None:
+def test_a_leader_of_the_last_release_does_not_drop_the_new_keys(
+        world: World, release: str, adds_a_customer: bool) -> None:
     """It may keep them, or refuse to lead."""
     with closing(Network(world, fast_path="udp")) as net:
         site = net.site
@@ -55,7 +56,7 @@ def test_a_leader_of_the_last_release_does_not_drop_the_new_keys(world: World, a
             site.kill("controller-0")
             site.start("controller-0")
 
-        restart(f"{programs_of(LAST_RELEASE)}/perchd")
+        restart(f"{programs_of(release)}/perchd")
         site.perch("status", check=False)  # waits for a leader
         if adds_a_customer:
             site.perch("apply -f -", stdin=json.dumps({"customers": [{"name": "branch"}]}), check=False)
@@ -64,13 +65,13 @@ def test_a_leader_of_the_last_release_does_not_drop_the_new_keys(world: World, a
         assert config == stored.partition("site:")[2], "the keys are gone"
 
 
-def test_the_new_keys_are_refused_while_a_node_has_the_last_release(world: World) -> None:
+def test_the_new_keys_are_refused_while_a_node_has_the_last_release(world: World, release: str) -> None:
     with closing(Network(world, fast_path="udp")) as net:
         site = net.site
         net.add("head")
         net.apply()
         site.perch("drain host-0")
-        site.perchd = f"{programs_of(LAST_RELEASE)}/perchd"
+        site.perchd = f"{programs_of(release)}/perchd"
         site.kill("host-0")
         site.start("host-0")
         eventually(lambda: len({node["build"] for node in site.json("nodes")["nodes"]}) == 2)

@@ -7,6 +7,7 @@
 #include <poll.h>
 
 #include "../credentials.h"
+#include "../known_bug.h"
 #include "../loopback.h"
 #include "base/writer.h"
 #include "runtime/system.h"
@@ -263,22 +264,36 @@ TEST_F(Loop, AnEndlessFloodOutsideStarvesNothing) {
   run_until([&] { return datagrams[Socket::fabric] == 1 && messages.size() == 1; });
 }
 
-TEST_F(Loop, SpreadsFlowsOverSourcePortsUnlessItIsOverloaded) {
-  const auto source_port = [&] {
+class FlowPorts : public Loop {
+ protected:
+  uint16_t source_port() {
     const Datagram datagram{.peer = peer->local(), .bytes = bytes_of("x"), .flow_port = 1};
     loop->send(Socket::outside, {&datagram, 1});
     pollfd ready{.fd = peer->fd(), .events = POLLIN};
     return ::poll(&ready, 1, 30'000) == 1 ? peer->receive().front().peer.port : 0;
-  };
-  EXPECT_EQ(source_port(), loop->flow_ports().front());
+  }
 
-  // One by one, or the kernel would deliver them as a single batch.
-  after_datagrams = [&] {
-    for (size_t i = 0; i < 2 * UdpSocket::kBatch; ++i) send_datagrams(outside, 1);
-  };
-  after_datagrams();
-  run_until([&] { return loop->load().is_overloaded; });
+  void overload() {
+    // One by one, or the kernel would deliver them as a single batch.
+    after_datagrams = [this] {
+      for (size_t i = 0; i < 2 * UdpSocket::kBatch; ++i) send_datagrams(outside, 1);
+    };
+    after_datagrams();
+    run_until([&] { return loop->load().is_overloaded; });
+  }
+};
+
+TEST_F(FlowPorts, SpreadsFlowsOverSourcePortsUnlessItIsOverloaded) {
+  EXPECT_EQ(source_port(), loop->flow_ports().front());
+  overload();
   EXPECT_EQ(source_port(), outside.port);
+}
+
+TEST_F(FlowPorts, AFlowKeepsItsWayThroughTheUnderlayAsAnOverloadBegins) {
+  const KnownBug bug("OV10", "takes another way");
+  const uint16_t before = source_port();
+  overload();
+  EXPECT_EQ(source_port(), before) << "the flow takes another way";
 }
 
 TEST_F(Loop, ADatagramThatHasNoWayToGoIsNoOverflow) {

@@ -47,7 +47,7 @@ RUNS = [
     run("borders-lost", "borders", 91003, known_bug("BL1", f"{LOSS}|expect: worst_loss_window_ms")),
     run("machines-fail-on-one-machine", "borders", 99703),
     run("busy-gates-patched", "borders", 83413,
-        known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms|excess_stall_ms)")),
+        shows("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms|excess_stall_ms)")),
     run("overloaded-gates", "borders", 98211, known_bug("KN125", "expect: groups.light.(delay_p99_us|loss_percent)")),
     run("overloaded-gates", "direct", 99318, known_bug("KN125", "expect: groups.light.delay_p99_us")),
     run("gate-drained-at-peak", "borders", 66102, shows("LX5", LOSS)),
