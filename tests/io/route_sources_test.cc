@@ -119,6 +119,7 @@ TEST_F(NewCircuitAtTheGate, IsDarkUntilTheTableIsThroughAllThatWasTakenAwayBefor
 }
 
 TEST_F(ChangeInARecovery, ThatUnlistsSandboxesTakesTheVpnsRoutesIfAPolicyHeedsTenants) {
+  config.site.core.sandbox_addresses = prefix("100.64.128.0/17");
   customer.policies = {{"whose", {{.match = {.tenants = {"florist"}}}}}};
   customer.vpn.import_policy = "whose";
   config.site.core.other_sandboxes = {prefix("100.65.128.0/17")};
@@ -128,6 +129,33 @@ TEST_F(ChangeInARecovery, ThatUnlistsSandboxesTakesTheVpnsRoutesIfAPolicyHeedsTe
   EXPECT_EQ(takes(), "");
   config.site.core.other_sandboxes.clear();
   EXPECT_EQ(takes(), "vpn");
+}
+
+TEST_F(ChangeInARecovery, ThatListsTheSameSandboxesOtherwiseTakesNothing) {
+  config.site.core.sandbox_addresses = prefix("100.64.128.0/17");
+  customer.policies = {{"whose", {{.match = {.tenants = {"florist"}}}}}};
+  customer.vpn.import_policy = "whose";
+  std::vector<Prefix>& pools = config.site.core.other_sandboxes;
+  pools = {prefix("100.65.128.0/18")};
+  sources = {};
+  sources.configure(config);
+  pools = {prefix("100.65.128.0/17")};
+  EXPECT_EQ(takes(), "");
+  pools = {prefix("100.65.128.0/18"), prefix("100.65.192.0/19"), prefix("100.65.224.0/19")};
+  EXPECT_EQ(takes(), "");
+  pools[0] = prefix("100.65.128.0/19");
+  EXPECT_EQ(takes(), "vpn");
+}
+
+TEST_F(ChangeInARecovery, ThatUnlistsSandboxesTakesNothingForAPolicyThatIsNotInUse) {
+  config.site.core.sandbox_addresses = prefix("100.64.128.0/17");
+  customer.policies = {{"unused", {{.match = {.tenants = {"florist"}}}}}};
+  config.site.core.other_sandboxes = {prefix("100.65.128.0/17")};
+  sources = {};
+  sources.configure(config);
+  config.site.core.other_sandboxes.clear();
+  customer.policies.clear();
+  EXPECT_EQ(takes(), "");
 }
 
 TEST_F(ChangeInARecovery, ThatOnlyAddsTakesNothing) {

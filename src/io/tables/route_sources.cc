@@ -85,6 +85,16 @@ bool covers(const config::PrefixRange& range, const Prefix& prefix) {
          range.prefix.network().contains(prefix);
 }
 
+// Whether the pools have all of its addresses between them.
+bool is_within(const Prefix& prefix, const std::vector<Prefix>& pools) {
+  if (std::ranges::any_of(pools, [&](const Prefix& pool) { return pool.contains(prefix); })) return true;
+  if (std::ranges::none_of(pools, [&](const Prefix& pool) { return prefix.contains(pool); })) return false;
+  Prefix half{prefix.address, static_cast<uint8_t>(prefix.length + 1)};
+  if (!is_within(half, pools)) return false;
+  half.address.octets[prefix.length / 8] |= 0x80 >> prefix.length % 8;
+  return is_within(half, pools);
+}
+
 class SourceFinder {
  public:
   explicit SourceFinder(const config::Router& config) : config_(config), customer_(config.customer) {}
@@ -177,12 +187,12 @@ class SourceFinder {
 
   // Only a route that leads into one is believed when it names its tenant.
   void add_sandbox_pools() {
-    const auto heeds_names = [](const config::Policy& policy) {
-      return std::ranges::any_of(policy.terms, config::matches_tenants);
-    };
-    if (std::ranges::none_of(customer_.policies, heeds_names)) return;
+    const auto policy =
+        std::ranges::find(customer_.policies, customer_.vpn.import_policy, &config::Policy::name);
+    if (policy == customer_.policies.end() || std::ranges::none_of(policy->terms, config::matches_tenants))
+      return;
     for (const Prefix& pool : config::sandbox_pools(config_.site.core))
-      sources_.push_back({{Kind::vpn}, digest(pool)});
+      sources_.push_back({{Kind::vpn, {}, {}, pool.network()}});
   }
 
   void add_asbr(const config::BorderPeer& asbr) {
@@ -277,6 +287,15 @@ void RouteSources::configure(const config::Router& config) {
   Policies policies = finder.take_policies();
   std::vector<RouteSource> lost;
   std::ranges::set_difference(sources_, sources, std::back_inserter(lost));
+  // A pool of sandboxes is lost only with some of its addresses. Any route of the VPN may have led to those.
+  const std::vector<Prefix> pools = config::sandbox_pools(config.site.core);
+  std::erase_if(lost, [&](const RouteSource& each) {
+    return each.scope.kind == Kind::vpn && each.scope.prefix != Prefix{} &&
+           is_within(each.scope.prefix, pools);
+  });
+  for (RouteSource& each : lost) {
+    if (each.scope.kind == Kind::vpn) each.scope = {Kind::vpn};
+  }
   // A node cannot tell what the configs before its first allowed.
   if (sources_.empty()) lost.push_back({{Kind::all}});
   std::map<std::pair<size_t, size_t>, bool> is_noted;  // by the policies before and after
