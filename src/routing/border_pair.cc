@@ -465,8 +465,9 @@ bool BorderPair::outvote_stale(PeerId peer) {
   const size_t side = side_of(peer);
   if (sides_[side].behind_in.contains(kOtherRds)) return true;
   const bool spares_news = now_ < sides_[side].news_until;
-  if (!lost_ || lost_->peer() != peer || lost_->spares_news() != spares_news)
+  if (!lost_ || lost_->peer() != peer)
     lost_.emplace(peer, sides_[1 - side].peer, sides_[side].behind_in, spares_news);
+  if (lost_->spares_news() && !spares_news) lost_->end_news();
   return lost_->spares_none();
 }
 

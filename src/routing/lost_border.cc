@@ -32,6 +32,13 @@ void LostBorder::work(TableState& table) {
   if (!next) walk_ = spared_.empty() && !has_news_ ? Walk::done : Walk(raw(walk_) + 1);
 }
 
+void LostBorder::end_news() {
+  spares_news_ = has_news_ = false;
+  if (walk_ == Walk::find_lone_routes) return;
+  walk_ = Walk::find_others_routes;
+  position_ = {};
+}
+
 void LostBorder::look_at(TableState& table, const Prefix& prefix, uint64_t entry,
                          std::vector<std::pair<Prefix, config::RouteDistinguisher>>& outvoted) {
   absl::InlinedVector<PathId, 4> stale;

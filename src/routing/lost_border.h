@@ -33,6 +33,9 @@ class LostBorder {
       : peer_(peer), other_(other), behind_in_(std::move(behind_in)), spares_news_(spares_news) {}
 
   void work(TableState& table);
+  // It spares no RD that it did not before. One that the other has emptied meanwhile is not one that it
+  // lacks.
+  void end_news();
 
   [[nodiscard]] PeerId peer() const { return peer_; }
   [[nodiscard]] bool has_work() const { return walk_ < Walk::done; }

@@ -654,6 +654,22 @@ TEST_P(EitherLeads, ALostBordersNewsIsSparedForAWhileButNothingThatTheOtherHasWi
   EXPECT_TRUE(table.outvote_stale(borders[fast]));
 }
 
+TEST_P(EitherLeads, ALostBordersNewsIsSparedNoLongerIfTheOtherThenWithdrawsAllOfThatRd) {
+  for (const size_t side : {fast, slow}) send(side, {1}, /*route=*/1);
+  wait(200s);
+  send(fast, {1});
+  table.mark_stale(borders[fast], Family::ipv4);
+  for (const Duration pause : {0s, 2s}) {
+    wait(pause);
+    ASSERT_FALSE(table.outvote_stale(borders[fast]));
+  }
+  send(slow, {kNone}, /*route=*/1);
+  wait(8s);
+  table.outvote_stale(borders[fast]);
+  wait(0s);
+  EXPECT_TRUE(table.outvote_stale(borders[fast]));
+}
+
 TEST_P(EitherLeads, ALostTableLeavesNoWalkToMake) {
   for (uint32_t route = 0; route < 20'000; ++route) {
     for (const size_t side : {fast, slow}) send(side, {1}, route);
