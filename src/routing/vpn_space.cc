@@ -19,6 +19,8 @@ bool has_floating_route(const Paths& paths, Entry entry) {
 
 bool is_inside_vpn(TableState& table, const Prefix& prefix) {
   table.spent += kMatchCost;
+  // No host has that address. Its route only makes a gateway known, whatever routes lie around it.
+  if (prefix == config::presence_prefix()) return false;
   bool is_inside = std::ranges::any_of(config::private_space(), [&](const Prefix& each) {
     return each.contains(prefix) || (prefix.length != 0 && prefix.contains(each));
   });

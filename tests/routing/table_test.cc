@@ -138,6 +138,17 @@ TEST_F(FloatingDefault, GivesWayToTheInternetsThoughAnotherPeHasOneToo) {
       << "a silent router's is the last resort";
 }
 
+TEST_F(TableTest, KnowsAGatewayByItsPresenceRouteThoughARouteOfTheVpnLiesAroundThat) {
+  announce(add_peer(), through({1}), {prefix("192.0.0.0/24")});
+  Via via{.rd = config::RouteDistinguisher{2}, .next_hop = {NextHop::Kind::backbone, address("100.64.0.2")}};
+  via.next_hop.is_internet = true;
+  const std::array routes{prefix("192.0.0.8/32"), prefix("192.0.0.9/32")};
+  table.announce(add_peer(Protocol::ibgp), via, through({3356}), routes);
+  finish_work(table);
+  EXPECT_TRUE(table.known_pes().contains(Time{1h}, via.next_hop.address.v4()));
+  EXPECT_FALSE(table.lookup(routes[1].address).front().is_internet);
+}
+
 TEST_F(TableTest, SaysWhyEachPathWonLostOrWasFiltered) {
   const Policy picky = policy_of({{.name = "bogons", .action = config::Action::reject}});
   announce(add_peer(), through({1, 2}));
