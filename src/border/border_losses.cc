@@ -93,7 +93,7 @@ bool Border::is_covered(Ipv4Address lost, Time since) const {
   if (theirs == peers.end() || theirs->is_peer_of(id_)) return false;
   bool has_any = false;
   for (const config::BorderPeer& ours : peers) {
-    if (ours.border != id_ || ours.role != theirs->role) continue;
+    if (ours.border != id_ || ours.role != theirs->role || ours.shutdown) continue;
     const Peer& peer = peers_.at(ours.address).peer;
     if (!peer.is_in_step() || peer.session().established()->last_heard() <= since) return false;
     if (deliveries_.contains(ours.address)) return false;

@@ -99,6 +99,20 @@ TEST_F(Losses, ALostReflectorsRoutesDoNotOutvoteTheOthersWithdrawals) {
   EXPECT_EQ(watch(east, 10s), kRoutes - 1);
 }
 
+TEST_F(Losses, NorThoseOfItsLastRoutesOfAnRd) {
+  Router& first = add_reflector(1);
+  Router& second = add_reflector(1);
+  for (Router* border : {borders[2], borders[3]}) {
+    border->configure_site(now, [&](config::Site& site) {
+      site.borders->peers = {peering_with(first), peering_with(second)};
+    });
+  }
+  run_for(10s);
+  first.crash();
+  second.configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
+  EXPECT_EQ(watch(east, 10s), 0);
+}
+
 class OneReflectorEach : public Sites {
  protected:
   void SetUp() override {
@@ -129,6 +143,20 @@ TEST_F(OneReflectorEach, ALostOnesRoutesDoNotOutvoteTheOthersWithdrawals) {
   reflectors[1]->configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
   give_shadow(borders[3]);
   borders[3]->hand_over(now);
+  EXPECT_EQ(watch(east, 9s + kKeepalive), 0);
+}
+
+TEST_F(OneReflectorEach, NorDoTheyBesideAPeerThatIsShutDown) {
+  for (Router* border : {borders[2], borders[3]}) {
+    border->configure_site(now, [&](config::Site& site) {
+      config::BorderPeer retired = site.borders->peers.back();
+      retired.address.value += 50;
+      retired.shutdown = true;
+      site.borders->peers.push_back(retired);
+    });
+  }
+  reflectors[0]->crash();
+  reflectors[1]->configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
   EXPECT_EQ(watch(east, 9s + kKeepalive), 0);
 }
 

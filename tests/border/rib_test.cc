@@ -397,6 +397,26 @@ TEST_F(OneClient, ANewTargetNeedsARefreshOnlyIfItsRoutesWereDiscarded) {
   }
 }
 
+TEST_F(OneClient, AReflectorOutvotesALostOneInAnRdThatItHasWithdrawnButNotInOneThatWentWithItsSession) {
+  constexpr Ipv4Address kLost{3};
+  constexpr TableKey kOtherTable{config::RouteDistinguisher{2}, Family::ipv4};
+  rib.add_peer(kLost, false);
+  rib.add_interest(kClient, target(1));
+  for (const Ipv4Address reflector : {kLost, kOutside}) announce(1, 1, kOtherTable, reflector);
+  rib.flush(kOutside, Family::ipv4);
+  rib.sweep(kUnlimited);
+  for (const Ipv4Address reflector : {kLost, kOutside}) announce(1, 1, kTable, reflector);
+  const Prefix prefix = prefix_number(Family::ipv4, 0);
+  rib.withdraw(kOutside, kTable, {&prefix, 1});
+  rib = load<Rib>(save(rib)).value();
+
+  rib.mark_stale(kLost, Family::ipv4);
+  rib.flush_stale_beside(kLost, kOutside);
+  rib.sweep(kUnlimited);
+  EXPECT_EQ(rib.routes_of(kTable), nullptr);
+  EXPECT_NE(rib.routes_of(kOtherTable), nullptr);
+}
+
 class ManyTargets : public OneClient {
  protected:
   static constexpr uint64_t kLimit = 64 << 20;
