@@ -1,6 +1,7 @@
 // Which site each file of config is for. If two could be meant, nothing is sent to either.
 
 #include <filesystem>
+#include <set>
 
 #include <fmt/ranges.h>
 

@@ -1,5 +1,7 @@
 #include "cli/configuring/common_base.h"
 
+#include <set>
+
 namespace perch::cli {
 namespace {
 
