@@ -127,7 +127,7 @@ TEST(Catalog, StoresNoInvalidCustomerWhoeverMadeTheEdit) {
   Catalog catalog(cell, stored, {}, [] { return 0; });
   const auto document = std::make_shared<config::Document>();
   document->customers.emplace_back(stored.customers.begin()->second.config).max_paths = 0;
-  const auto applied = catalog.apply({.document = document});
+  const auto applied = catalog.apply({.document = document, .may_change_site = true});
   ASSERT_FALSE(applied);
   EXPECT_EQ(applied.error().problem.path, "customers[0].max_paths");
 }

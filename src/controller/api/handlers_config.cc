@@ -349,7 +349,7 @@ Answer get_site(const Call& call) {
              {"config", config::to_json(config::redacted(*cell.site))}});
 }
 
-Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true}); }
+Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true, .may_change_site = true}); }
 Answer delete_customer(const Call& call) { return submit_deletion(call, {.deletions = {call.names[0]}}); }
 
 Answer list_revisions(const Call& call) {
@@ -502,6 +502,7 @@ Answer restore(const Call& call) {
   }
   edit->prunes = true;
   edit->replaces = true;
+  edit->may_change_site = true;
   // A backup from a later revision shows that etcd has lost writes, unless it cannot be this site's at all.
   if (const Revision based_on{*document.based_on};
       based_on > call.leader.catalog.revision() && !call.flag("dry_run")) {

@@ -1,10 +1,8 @@
 #include "controller/catalog/catalog.h"
 
-#include "config/cost.h"
 #include "config/secrets.h"
 #include "config/shared.h"
 #include "config/text.h"
-#include "config/validate.h"
 #include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
@@ -16,30 +14,6 @@ using config::Problem;
 
 std::string path_of(size_t index) {
   return index == SIZE_MAX ? "site.borders" : fmt::format("customers[{}]", index);
-}
-
-bool is_ibgp(const config::Neighbour& neighbour, const config::Site& site) {
-  return neighbour.asn == neighbour.local_as.value_or(site.asn);
-}
-
-// The first neighbour that would be in our own AS and is not so already.
-std::optional<Problem> find_new_ibgp_neighbour(const CustomerEdit& edit, const config::Site* site_before,
-                                               const config::Site& site) {
-  const auto was_ibgp = [&](const IpAddress& address) {
-    return edit.before && std::ranges::any_of(edit.before->neighbours, [&](const config::Neighbour& old) {
-             return old.address == address && is_ibgp(old, *site_before);
-           });
-  };
-  for (size_t index = 0; const config::Neighbour& neighbour : edit.after->neighbours) {
-    if (is_ibgp(neighbour, site) && !was_ibgp(neighbour.address)) {
-      return Problem{fmt::format("neighbours[{}].asn", index),
-                     fmt::format("{} is the site's own AS, but sessions with customers are eBGP; give the "
-                                 "router another AS, or set local_as and allowas_in",
-                                 site.asn)};
-    }
-    ++index;
-  }
-  return std::nullopt;
 }
 
 std::optional<Problem> inherit_identity(config::Identity& identity, const config::Identity& stored) {
@@ -61,12 +35,6 @@ std::vector<std::string> customers_not_in(const config::Document& document, cons
   std::vector<std::string> names;
   for (const auto& [name, id] : others) names.push_back(name);
   return names;
-}
-
-// The rules by which a backup of it will be read.
-std::optional<Problem> check_alone(const config::Customer& customer) {
-  if (auto problem = config::validate(customer)) return problem;
-  return config::check_cost(customer);
 }
 
 // Fills in everything that a document may leave out, but for a new customer's identity.
@@ -174,6 +142,7 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (const RevisionRecord* first = history_.with_request_id(edit.signature)) return repeat(edit, *first);
   auto plan = plan_for(edit);
   if (!plan) return Rejection{plan.error()};
+  if (auto problem = find_problem(*plan, precedents_of(edit, *plan))) return Rejection{*problem};
   if (plan->changes_site && !edit.may_change_site)
     return Rejection{{"site", "differs from the stored one, and only an admin may change it"},
                      Rejection::Kind::forbidden};
@@ -185,8 +154,8 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
   if (auto rejection = check_free(edit, with_names_of_holds(*plan, applied.record.renamings)))
     return *rejection;
-  if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(*plan)) return *rejection;
-  if (auto rejection = edit.only_compares ? std::nullopt : check_format(*plan)) return *rejection;
+  if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(edit, *plan)) return *rejection;
+  if (auto rejection = edit.only_compares ? std::nullopt : check_format(edit, *plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
   applied.record.lost_tokens = revoke_tokens(edit, *plan);
@@ -217,7 +186,7 @@ Result<Applied, Rejection> Catalog::repeat(const Edit& edit, const RevisionRecor
 
 Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   const config::Document& document = *edit.document;
-  Plan plan{.site = edit.deletes_site ? nullptr : cell_.site};
+  Plan plan{.site = edit.deletes_site ? nullptr : cell_.site, .heirs_wait = edit.replaces};
   if (document.site) {
     auto site = complete_site(edit);
     if (!site) return site.error();
@@ -243,23 +212,13 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
   choose_pairs(edit, plan);
-  if (auto problem = check_pairs_exist(plan)) return *problem;
-  if (auto problem = check_site(edit, plan)) return *problem;
-  if (auto problem = check_shared(plan)) return *problem;
-  if (auto problem = check_services(edit, plan)) return *problem;
+  if (auto problem = check_fixed_keys(edit, plan)) return *problem;
   // With no customers, only a border can be in the way: the one that a new one replaces.
   if (auto problem = edit.replaces || cell_.ids.empty() ? claim_in_place_of_the_present(plan)
                                                         : claim(plan.changes, *plan.site))
     return *problem;
-  if (auto problem = check_ranges(edit, plan)) return *problem;
-  if (auto problem = check_rds(edit, plan)) return *problem;
-  if (auto problem = check_remote_subnets(edit, plan)) return *problem;
-  if (auto problem = check_sandbox_pools(edit, plan)) return *problem;
-  if (auto problem = check_partners_fit(edit, plan)) return *problem;
-  if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
-  if (auto problem = check_internet(plan)) return *problem;
-  if (auto conflict = target_users_.check(plan.customer_edits(), edit.replaces))
-    return plan.locate(*conflict);
+  // A customer that comes back has the identity that it had, as one that stays does.
+  if (auto problem = document.backup ? std::nullopt : check_new_identities(plan)) return *problem;
   return plan;
 }
 
@@ -298,9 +257,6 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
     if (const auto problem = part_labels(change, backup.has_value())) return change.locate(*problem);
     config::fill_templates(record->config, plan.site->shared);
     if (before && record->config == with_templates(before->stored, *plan.site)->config) continue;
-    // A rollback brings back what was once accepted, and that way must stay open.
-    if (const auto problem = edit.is_rollback ? std::nullopt : check_alone(record->config))
-      return problem->under(path_of(i));
     plan.changes.push_back(std::move(change));
   }
   return std::nullopt;
@@ -313,7 +269,7 @@ CustomerId Catalog::last_id_before(const config::Document& document) const {
   return std::max(last_id_, id_after_eras(CustomerId{document.backup->last_id}, cell_.era.number - era));
 }
 
-std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
+std::optional<Problem> Catalog::check_fixed_keys(const Edit& edit, const Plan& plan) const {
   if (!plan.changes_site || !cell_.site) return std::nullopt;
   // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
   // could then be given.
@@ -322,79 +278,7 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
                                                                     : nullptr;
   if (fixed && edit.confirm_within)
     return Problem{fixed, "cannot be rolled back, so it cannot await confirmation"};
-  // The way back must always be open, so there a customer that is changed too need suit only as it will be.
-  std::set<const Customer*> exempt(plan.deletions.begin(), plan.deletions.end());
-  for (const Change& change : plan.changes) {
-    if (edit.is_rollback) exempt.insert(change.before);
-  }
-  for (const auto& [name, id] : cell_.ids) {
-    const Customer& customer = cell_.customers.at(id);
-    if (const auto problem = claims_.check(customer.config(), *plan.site);
-        problem && !exempt.contains(&customer)) {
-      return Problem{"site", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
-    }
-  }
   if (fixed && !cell_.ids.empty()) return Problem{fixed, "cannot change while the site has customers"};
-  return std::nullopt;
-}
-
-// A backup or a rollback brings back what was once accepted, and that way must stay open.
-std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan) {
-  if (edit.document->backup) return std::nullopt;
-  for (const Change& change : plan.changes) {
-    if (change.before || change.index == Change::kBorder) continue;
-    if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
-      return change.locate(*problem);
-  }
-  return std::nullopt;
-}
-
-// A target whose partners a route cannot name is open to any stranger in another site. One that is stored or
-// in a backup may stay.
-std::optional<Problem> Catalog::check_partners_fit(const Edit& edit, const Plan& plan) {
-  if (edit.document->backup) return std::nullopt;
-  using Targets = std::vector<config::ExtendedCommunity>;
-  const auto open_targets = [](const config::Customer& customer) {
-    return config::targets_with_unnamed_partners(
-        config::targets_sent_by(customer), customer.vpn.shared_targets,
-        customer.vpn.extranet_targets.value_or(Targets()),
-        config::room_for_partners(customer.vpn.backbone_filter, customer.tenant_or_name()));
-  };
-  for (const Change& change : plan.changes) {
-    const Targets stored = change.before ? open_targets(change.before->config()) : Targets();
-    for (const config::ExtendedCommunity target : open_targets(change.record->config)) {
-      if (std::ranges::count(stored, target) != 0) continue;
-      return change.locate(
-          {"vpn.shared_targets",
-           fmt::format(
-               "the partners of {} do not fit into a route; name several at once, as in bank-*, or lower "
-               "vpn.backbone_filter.max_attribute_bytes by 8 for each",
-               config::to_string(target))});
-    }
-  }
-  return std::nullopt;
-}
-
-// Release 0.1.0 accepted a neighbour in the site's AS, so one that is stored or in a backup may stay.
-std::optional<Problem> Catalog::check_sessions_are_ebgp(const Edit& edit, const Plan& plan) const {
-  if (edit.document->backup) return std::nullopt;
-  std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
-  for (const Change& change : plan.changes) {
-    const CustomerEdit configs{change.before ? &change.before->config() : nullptr, &change.record->config};
-    if (const auto problem = find_new_ibgp_neighbour(configs, cell_.site.get(), *plan.site))
-      return change.locate(*problem);
-    edited.insert(change.before);
-  }
-  if (!cell_.site || !plan.changes_site) return std::nullopt;
-  const char* cause = cell_.site->asn != plan.site->asn ? "site.asn" : "site.shared";
-  for (const auto& [name, id] : cell_.ids) {
-    const Customer& customer = cell_.customers.at(id);
-    if (edited.contains(&customer)) continue;
-    const Record next = with_templates(customer.stored, *plan.site);
-    if (const auto problem =
-            find_new_ibgp_neighbour({&customer.config(), &next->config}, cell_.site.get(), *plan.site))
-      return Problem{cause, fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
-  }
   return std::nullopt;
 }
 

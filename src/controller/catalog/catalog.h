@@ -26,8 +26,13 @@ struct Edit {
   bool is_partial = false;         // a rollback of some customers, or of one revision
   std::set<Revision> ends_trials;  // that a rollback undoes
   bool only_ends_trials = false;
+
+  // For a rollback that joins a part of the history to today's config: how the config that had that part
+  // differs from today's. See catalog_problems.cc.
+  std::shared_ptr<const UndoRecord> former;
+
   std::optional<Switched> switched;  // all that a disable or an enable changes, which no trial keeps out
-  bool may_change_site = true;
+  bool may_change_site = false;
   bool renames_tenant = false;  // every tenant that it changes stays the same party
   bool keeps_tokens = false;    // even of a customer that is left with none of its circuits
 
@@ -98,6 +103,7 @@ class Catalog {
     std::shared_ptr<const config::Site> site;  // afterwards
     bool changes_site = false;
     bool keeps_ids = false;  // of a backup
+    bool heirs_wait = false;  // see Edit::replaces
     std::vector<Change> changes;
     std::vector<Customer*> deletions;
 
@@ -106,6 +112,13 @@ class Catalog {
     [[nodiscard]] std::set<const Customer*> edited() const;  // changed or deleted
     [[nodiscard]] config::Problem locate(const TargetConflict& conflict) const;
   };
+
+  // A config that was stored whole, by how it differs from the present one.
+  struct Precedent {
+    const config::Site* site = nullptr;
+    std::map<std::string_view, const config::Customer*> customers;  // null for those that it lacked
+  };
+  class Jury;
 
   Result<Applied, Rejection> repeat(const Edit& edit, const RevisionRecord& first);
   Result<Plan, config::Problem> plan_for(const Edit& edit);
@@ -124,15 +137,20 @@ class Catalog {
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
+  // catalog_problems.cc
+  [[nodiscard]] std::vector<Precedent> precedents_of(const Edit& edit, const Plan& plan) const;
+  std::optional<config::Problem> find_problem(const Plan& plan, std::span<const Precedent> precedents);
+  std::optional<config::Problem> check_customers(const Plan& plan, std::span<const Precedent> precedents);
+  [[nodiscard]] std::optional<config::Problem> check_site(const Plan& plan) const;
   // catalog_backbone.cc
-  [[nodiscard]] std::optional<config::Problem> check_remote_subnets(const Edit& edit, const Plan& plan) const;
-  [[nodiscard]] std::optional<config::Problem> check_sandbox_pools(const Edit& edit, const Plan& plan) const;
-  static std::optional<config::Problem> check_rds(const Edit& edit, const Plan& plan);
+  static std::optional<config::Problem> check_remote_subnets(const Plan& plan, const config::Site* stored);
+  [[nodiscard]] std::optional<config::Problem> check_sandbox_pools(const Plan& plan, const config::Site* stored) const;
+  static std::optional<config::Problem> check_new_identities(const Plan& plan);
   // catalog_pairs.cc
   void choose_pairs(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_pairs_exist(const Plan& plan) const;
-  [[nodiscard]] std::optional<Rejection> check_change_of_pairs(const Plan& plan) const;
-  [[nodiscard]] std::optional<Rejection> check_format(const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_change_of_pairs(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_format(const Edit& edit, const Plan& plan) const;
   // catalog_holds.cc
   struct Giver {
     const Customer* customer = nullptr;
@@ -148,20 +166,15 @@ class Catalog {
   [[nodiscard]] std::optional<Rejection> check_trials(const Edit& edit, const Plan& plan);
   [[nodiscard]] std::optional<config::Problem> check_way_back(const std::vector<Revision>& trials,
                                                               const Plan& plan);
+  [[nodiscard]] config::PairNumber pairs_that_outlast_trials(const Plan& plan) const;
   void update_trials(const Edit& edit);
   // catalog_shared.cc
-  [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
-  [[nodiscard]] std::optional<config::Problem> check_services(const Edit& edit, const Plan& plan) const;
   void refill_templates();
   using Record = std::shared_ptr<const CustomerRecord>;
   static Record with_templates(const Record& stored, const config::Site& site);  // the same, if that is equal
 
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
-  [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
-  static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);
-  static std::optional<config::Problem> check_partners_fit(const Edit& edit, const Plan& plan);
-  [[nodiscard]] std::optional<config::Problem> check_sessions_are_ebgp(const Edit& edit,
-                                                                       const Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_fixed_keys(const Edit& edit, const Plan& plan) const;
   std::optional<config::Problem> claim_in_place_of_the_present(Plan& plan);
   std::optional<config::Problem> claim(std::vector<Change>& changes, const config::Site& site);
   [[nodiscard]] Applied describe(const Edit& edit, const Plan& plan) const;

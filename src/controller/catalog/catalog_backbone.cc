@@ -1,5 +1,5 @@
 // The catalog's part in what only the operator can know of the backbone: where its PEs and sandboxes are, and
-// which RDs they use. A backup or a rollback brings back what was once accepted, and what is stored may stay.
+// which RDs they use. What the site `stored` lacked too may stay so. That may be null.
 
 #include "config/asbrs.h"
 #include "config/chains.h"
@@ -51,10 +51,9 @@ bool is_known_to_be_ours(const config::Identity& identity, const config::Site& s
 
 }  // namespace
 
-std::optional<Problem> Catalog::check_remote_subnets(const Edit& edit, const Plan& plan) const {
-  if (!plan.changes_site || edit.document->backup || edit.is_rollback) return std::nullopt;
+std::optional<Problem> Catalog::check_remote_subnets(const Plan& plan, const config::Site* stored) {
   const config::Site& site = *plan.site;
-  if (config::may_have_pes_anywhere(site) && !(cell_.site && config::may_have_pes_anywhere(*cell_.site))) {
+  if (config::may_have_pes_anywhere(site) && !(stored != nullptr && config::may_have_pes_anywhere(*stored))) {
     return Problem{
         "site.core.remote_subnets",
         fmt::format("must say where the gateways lead to other sites and PEs, as no customer may send to "
@@ -62,9 +61,9 @@ std::optional<Problem> Catalog::check_remote_subnets(const Edit& edit, const Pla
                     "that port everywhere",
                     site.core.subnet)};
   }
-  const auto stored = cell_.site ? exposed_borders(*cell_.site) : std::vector<Ipv4Address>();
+  const auto exposed = stored != nullptr ? exposed_borders(*stored) : std::vector<Ipv4Address>();
   for (const Ipv4Address border : exposed_borders(site)) {
-    if (std::ranges::count(stored, border) != 0) continue;
+    if (std::ranges::count(exposed, border) != 0) continue;
     return Problem{
         "site.core.remote_subnets",
         fmt::format("lacks the core subnet of the joined site whose border is {}, so a customer could "
@@ -75,9 +74,9 @@ std::optional<Problem> Catalog::check_remote_subnets(const Edit& edit, const Pla
 }
 
 // Customers keep their addresses when the pool moves, and their routes would no longer match `tenants`.
-std::optional<Problem> Catalog::check_sandbox_pools(const Edit& edit, const Plan& plan) const {
-  if (!plan.changes_site || !cell_.site || edit.document->backup || edit.is_rollback) return std::nullopt;
-  const std::vector<Prefix> before = config::sandbox_pools(cell_.site->core);
+std::optional<Problem> Catalog::check_sandbox_pools(const Plan& plan, const config::Site* stored) const {
+  if (stored == nullptr) return std::nullopt;
+  const std::vector<Prefix> before = config::sandbox_pools(stored->core);
   const std::vector<Prefix> after = config::sandbox_pools(plan.site->core);
   if (before == after) return std::nullopt;
   const config::Customer* left_out = nullptr;
@@ -103,14 +102,14 @@ std::optional<Problem> Catalog::check_sandbox_pools(const Edit& edit, const Plan
                   *left_out->identity.address, left_out->name, service->name)};
 }
 
-// A reflector passes on one route for each RD and prefix, and nothing tells us of a stranger with the same
-// RD.
-std::optional<Problem> Catalog::check_rds(const Edit& edit, const Plan& plan) {
-  if (edit.document->backup || edit.is_rollback) return std::nullopt;
+std::optional<Problem> Catalog::check_new_identities(const Plan& plan) {
   for (const Change& change : plan.changes) {
+    if (change.before || change.index == Change::kBorder) continue;
     const config::Identity& identity = change.record->config.identity;
-    if (change.before || change.index == Change::kBorder || is_known_to_be_ours(identity, *plan.site))
-      continue;
+    if (const auto problem = find_trespass(identity, *plan.site)) return change.locate(*problem);
+    // A reflector passes on one route for each RD and prefix, and nothing tells us of a stranger with the same
+    // RD.
+    if (is_known_to_be_ours(identity, *plan.site)) continue;
     if (change.replaced && change.replaced->config().identity.rd == identity.rd) continue;
     return change.locate(
         {"identity.rd",

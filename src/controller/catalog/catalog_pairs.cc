@@ -68,7 +68,7 @@ void Catalog::choose_pairs(const Edit& edit, Plan& plan) const {
 
   // A pair that the operator's reflectors have yet to be told of would cut its customers off.
   std::vector<PairNumber> open;
-  for (PairNumber pair = 1; pair <= pair_count(plan.site.get()); ++pair) {
+  for (PairNumber pair = 1, last = pairs_that_outlast_trials(plan); pair <= last; ++pair) {
     if (check_reach(cell_, 1, pair)) open.push_back(pair);
   }
   std::ranges::stable_sort(newcomers, std::greater(),
@@ -99,34 +99,28 @@ std::optional<config::Problem> Catalog::check_pairs_exist(const Plan& plan) cons
   return std::nullopt;
 }
 
-// A node or a controller of an earlier release would refuse what it cannot hold.
-std::optional<Rejection> Catalog::check_format(const Plan& plan) const {
+// A node or a controller of an earlier release would refuse what it cannot hold. A way back does not wait for
+// a controller that is silent: those that answer are a majority, so every later majority has one that can lead.
+std::optional<Rejection> Catalog::check_format(const Edit& edit, const Plan& plan) const {
   Format needed = plan.changes_site && plan.site ? format_needed(*plan.site) : kFormats.oldest;
   for (const Change& change : plan.changes) needed = std::max(needed, format_needed(change.record->config));
   if (needed == kFormats.oldest || needed <= format_of_config(cell_)) return std::nullopt;
-  const Result<> spoken = check_spoken_by_all(cell_, needed);
+  const Result<> spoken = check_spoken_by_all(cell_, needed, /*must_all_answer=*/!edit.document->backup);
   if (spoken) return std::nullopt;
-  return Rejection{
-      {"", "a setting can be used only once every node is upgraded, but " + spoken.error().message},
-      Rejection::Kind::conflict};
+  config::Problem problem{"", "a setting can be used"};
+  if (has_asbrs(plan.site.get()) && !has_asbrs(cell_.site.get()))
+    problem = {"site.borders.peers", "can have an ASBR"};
+  if (pair_count(plan.site.get()) > 1 && pair_count(cell_.site.get()) == 1)
+    problem = {"site.borders.pairs", "can be above 1"};
+  problem.message += " only once every node is upgraded, but " + spoken.error().message;
+  return Rejection{std::move(problem), Rejection::Kind::conflict};
 }
 
-std::optional<Rejection> Catalog::check_change_of_pairs(const Plan& plan) const {
+std::optional<Rejection> Catalog::check_change_of_pairs(const Edit& edit, const Plan& plan) const {
   const auto conflict = [](config::Problem problem) {
     return Rejection{std::move(problem), Rejection::Kind::conflict};
   };
   const PairNumber pairs = pair_count(plan.site.get());
-  if (pairs > 1 && pair_count(cell_.site.get()) == 1) {
-    if (const Result<> spoken = check_spoken_by_all(cell_, kPairsFormat); !spoken)
-      return conflict({"site.borders.pairs",
-                       "can be above 1 only once every node is upgraded, but " + spoken.error().message});
-  }
-  if (has_asbrs(plan.site.get()) && !has_asbrs(cell_.site.get())) {
-    if (const Result<> spoken = check_spoken_by_all(cell_, kAsbrFormat); !spoken)
-      return conflict({"site.borders.peers",
-                       "can have an ASBR only once every node is upgraded, but " + spoken.error().message});
-  }
-
   std::map<std::pair<PairNumber, PairNumber>, Result<>> ways;
   for (const Change& change : plan.changes) {
     if (!change.before || change.before->config().pair() == change.record->config.pair()) continue;
@@ -145,13 +139,16 @@ std::optional<Rejection> Catalog::check_change_of_pairs(const Plan& plan) const 
     const std::set<PairNumber> former = former_pairs(*change.before, cell_);
     if (former.contains(to)) continue;
     if (!former.empty()) return refuse(fmt::format("it has yet to leave pair {}", *former.begin()));
+    // A sandbox keeps its present pair until the other has all its routes, so a way back need not wait here.
+    if (edit.is_rollback) continue;
     if (!ways.contains({from, to})) ways.emplace(std::pair(from, to), check_way(cell_, from, to));
     if (const Result<>& way = ways.at({from, to}); !way) return refuse(way.error().message);
   }
 
   for (const Customer* border : plan.deletions) {
     const PairNumber pair = border->config().pair();
-    if (!border->is_border() || pair <= pairs) continue;
+    // A pair that is on trial is given no customers.
+    if (!border->is_border() || pair <= pairs || edit.only_ends_trials) continue;
     const proto::ReplicaReport* report = border->owner_report();
     if (report == nullptr && is_out_of_sight(*border, cell_.fleet, cell_.now()))
       return conflict({"site.borders.pairs", border->name() + " is not heard, and may still have clients"});

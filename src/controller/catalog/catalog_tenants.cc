@@ -91,6 +91,9 @@ std::vector<std::string> Catalog::revoke_tokens(const Edit& edit, const Plan& pl
     if (change.before != nullptr && !keeps_a_circuit(change.before->config(), change.record->config))
       vacated.insert(change.id);
   }
+  std::set<CustomerId> deleted;
+  for (const Customer* customer : plan.deletions) deleted.insert(customer->id);
+  if (!deleted.empty()) revoke_tokens_(deleted, edit.dry_run);
   std::vector<std::string> names;
   if (vacated.empty() || edit.keeps_tokens) return names;
   for (const CustomerId id : revoke_tokens_(vacated, edit.dry_run))

@@ -6,6 +6,7 @@
 
 #include "controller/catalog/catalog.h"
 #include "controller/catalog/rollback.h"
+#include "controller/site/border_pairs.h"
 
 namespace perch::controller {
 namespace {
@@ -75,6 +76,11 @@ std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revisio
     all.has_site |= undo->has_site;
     all.customers.merge(undo->customers);
   }
+  // The way back as it stands is the precedent: the edit may add no problem to it.
+  const std::optional<config::Site> former_site = all.site;
+  Precedent precedent{!all.has_site ? cell_.site.get() : former_site ? &*former_site : nullptr};
+  std::set<std::string> on_trial;
+  for (const auto& [name, record] : all.customers) precedent.customers[*on_trial.insert(name).first] = nullptr;
   if (plan.changes_site) all.site = plan.site ? std::optional(*plan.site) : std::nullopt;
   all.has_site |= plan.changes_site;
   for (const Customer* deleted : plan.deletions) {
@@ -85,8 +91,24 @@ std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revisio
   }
   Edit back = edit_that_brings_back(std::move(all));
   back.replaces = true;
+  for (const config::Customer& customer : back.document->customers) {
+    if (on_trial.contains(customer.name)) precedent.customers[customer.name] = &customer;
+  }
   const auto rehearsed = plan_for(back);
-  return rehearsed ? std::nullopt : std::optional(with_customers_name(back, rehearsed.error()));
+  auto problem = rehearsed ? find_problem(*rehearsed, std::span(&precedent, 1)) : rehearsed.error();
+  if (!problem) {
+    if (const auto growth = size_.check(rehearsed->customer_edits()); !growth) problem = growth.error();
+  }
+  return problem ? std::optional(with_customers_name(back, *problem)) : std::nullopt;
+}
+
+PairNumber Catalog::pairs_that_outlast_trials(const Plan& plan) const {
+  for (const auto& [trial, open] : history_.trials()) {
+    if (history_.find(trial)->site != "changed") continue;
+    const auto undo = history_.undo_to(Revision{raw(trial) - 1}, Extent{.has_site = true});
+    if (undo && undo->site) return std::min(pair_count(&*undo->site), pair_count(plan.site.get()));
+  }
+  return pair_count(plan.site.get());
 }
 
 void Catalog::update_trials(const Edit& edit) {

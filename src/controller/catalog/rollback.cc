@@ -1,14 +1,24 @@
 #include "controller/catalog/rollback.h"
 
+#include "config/subnets.h"
+
 namespace perch::controller {
 namespace {
 
+std::optional<Vni> vni_of_session(const config::Customer& customer, const config::Neighbour& neighbour) {
+  const auto subnet = config::Subnets(customer.circuits).of_session(neighbour);
+  return subnet ? std::optional(subnet->circuit->vni) : std::nullopt;
+}
+
+// A disable follows the circuit's name too. An enable stays with the VNI: the operator has vouched for whoever
+// is behind that one, and for no other.
 void keep_switch(const Switched& switched, const config::Customer& present, config::Customer& former) {
+  if (present.identity != former.identity) return;  // another customer of that name, as after a sale
   if (!switched.peer) {
     const auto now = std::ranges::find(present.circuits, switched.circuit, &config::Circuit::name);
     if (now == present.circuits.end()) return;
     for (config::Circuit& each : former.circuits) {
-      if (each.name == now->name || each.vni == now->vni) each.shutdown = now->shutdown;
+      if (each.vni == now->vni || (each.name == now->name && now->shutdown)) each.shutdown = now->shutdown;
     }
     return;
   }
@@ -17,6 +27,7 @@ void keep_switch(const Switched& switched, const config::Customer& present, conf
     for (config::Neighbour& each : former.neighbours) {
       const bool is_elsewhere = !each.circuit.empty() && !now.circuit.empty() && each.circuit != now.circuit;
       if (each.address != now.address || is_elsewhere) continue;
+      if (!now.shutdown && vni_of_session(former, each) != vni_of_session(present, now)) continue;
       each.shutdown = now.shutdown;
       each.shutdown_message = now.shutdown_message;
     }
@@ -46,6 +57,16 @@ void keep_switch(const Switched& switched, const Cell& cell, UndoRecord& undo) {
              former != undo.customers.end() && former->second) {
     keep_switch(switched, present->config(), former->second->config);
   }
+}
+
+// Of the config just before `undone`, as much as the rollback is judged by. If that is no longer kept, only
+// today's config can excuse a problem.
+UndoRecord config_before(const History& history, const RevisionRecord& undone, const Extent& extent) {
+  Extent wider = extent;
+  wider.has_site = true;
+  auto undo = history.undo_to(Revision{raw(undone.revision) - 1},
+                              extent.has_site ? std::nullopt : std::optional(std::move(wider)));
+  return undo ? *std::move(undo) : UndoRecord{};
 }
 
 }  // namespace
@@ -118,6 +139,10 @@ Result<Edit> rollback_to(const Cell& cell, const History& history, Revision revi
   edit.replaces = undone.size() == 1 && raw(undone[0]->revision) == raw(revision) + 1 &&
                   (edit.only_ends_trials || undone[0]->revision == history.revisions().rbegin()->first);
   edit.replaces |= edit.only_ends_trials && edit.is_partial;
+  if (extent && !edit.only_ends_trials) {
+    edit.former = std::make_shared<UndoRecord>(undone.empty() ? UndoRecord{}
+                                                              : config_before(history, *undone[0], *extent));
+  }
   edit.keeps_tokens = edit.only_ends_trials && undone[0]->keeps_tokens;
   edit.ends_trials = std::move(trials);
   return edit;
@@ -133,6 +158,7 @@ void end_lapsed_trials(const Cell& cell, Catalog& catalog, int64_t unix_time_s) 
       history.note_obstacle(trial, edit.error().message, 0s);
       continue;
     }
+    edit->may_change_site = true;
     edit->signature = {.action = "rollback",
                        .author = "perch",
                        .unix_time_s = unix_time_s,

@@ -43,13 +43,13 @@ SiteFormat choose_format(const Cell& cell) {
   return site;
 }
 
-Result<> check_spoken_by_all(const Cell& cell, Format format) {
+Result<> check_spoken_by_all(const Cell& cell, Format format, bool must_all_answer) {
   for (const auto& [name, node] : cell.fleet.nodes()) {
     if (!cell.fleet.gone(node.process()) && !node.speaks(format))
       return fail("{} does not speak format {} (its build is {})", name, raw(format),
                   node.build.empty() ? "unnamed" : node.build);
   }
-  return cell.check_controllers_read(format, /*must_all_answer=*/true);
+  return cell.check_controllers_read(format, must_all_answer);
 }
 
 std::string format_mismatch(const Node& node, const Fleet& fleet) {

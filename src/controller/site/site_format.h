@@ -16,7 +16,7 @@ SiteFormat choose_format(const Cell& cell);
 Format format_of_config(const Cell& cell);
 
 // Fails, naming one, if any node or controller could not work with config that needs this format.
-Result<> check_spoken_by_all(const Cell& cell, Format format);
+Result<> check_spoken_by_all(const Cell& cell, Format format, bool must_all_answer);
 
 // Says why a node that does not speak the site's format can be given no customer.
 std::string format_mismatch(const Node& node, const Fleet& fleet);
