@@ -146,6 +146,8 @@ class Syntax : public CommandLine {
     renaming.add_option("tenant", arguments_.name, "For a customer that names none, its own name")
         ->required();
     renaming.add_option("to", arguments_.new_name)->required();
+    renaming.add_flag("--unchecked", arguments_.unchecked,
+                      "Do not ask the other sites whose the new name is");
     auto& spreading =
         with_timeout(add("spread", spread, "Move tenants, live, until the pairs of borders have equal shares",
                          "spread --pairs 2"));

@@ -211,7 +211,8 @@ TEST_F(SharedService, GoesOnTakingOneThatIsRenamedOutOfAPattern) {
   ASSERT_EQ(call("POST", "/v1/tenants/bank-north/rename", {{"to", "bank-south"}}).status, 200);
   EXPECT_EQ(tenants(), Json::array({"bank-*"}));
   ASSERT_EQ(call("POST", "/v1/tenants/bank-south/rename", {{"to", "zenith"}}).status, 200);
-  EXPECT_EQ(tenants(), Json::array({"bank-*", "zenith"}));
+  EXPECT_EQ(tenants(), Json::array({"bank-*"}));
+  EXPECT_EQ(get("/v1/identities")["customers"][0]["tenant"], "bank-north") << "which its routes carry";
 }
 
 }  // namespace

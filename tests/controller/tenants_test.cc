@@ -249,11 +249,13 @@ TEST_F(RenamedTenant, KeepsItsCustomersAndItsPartners) {
   EXPECT_EQ(rename("group", "b*").status, 400);
 }
 
-TEST_F(RenamedTenant, IsRefusedIfAPartnersWildcardWouldMissIt) {
+TEST_F(RenamedTenant, StaysWithinAPartnersWildcardButCannotMergeOutOfIt) {
   Json florist = naming("b*", member("florist"));
   florist["vpn"]["extranet_targets"] = {"64500:7"};
   ASSERT_EQ(apply({naming("florist", slot("bank", "64500:7", 5001)), florist}).status, 200);
-  const Answer answer = rename("bank", "group");
+  ASSERT_EQ(rename("bank", "trust").status, 200);
+  ASSERT_EQ(apply({{{"name", "group"}}}).status, 200);
+  const Answer answer = rename("trust", "group");
   EXPECT_EQ(answer.status, 409);
   EXPECT_THAT(answer.message(), HasSubstr("florist does not name group"));
 }

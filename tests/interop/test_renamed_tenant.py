@@ -36,12 +36,10 @@ def withdrawals_at_a_renaming(net: Network, east_tenant: str, wests: dict, easts
     return [*west.losses(), *east.losses()]
 
 
-@pytest.mark.known_bug("VP1", "live routes were withdrawn")
 def test_a_tenants_offices_keep_each_others_routes(net: Network) -> None:
     assert not withdrawals_at_a_renaming(net, "bank", sharing(), sharing()), "live routes were withdrawn"
 
 
-@pytest.mark.known_bug("VP1", "live routes were withdrawn")
 def test_so_do_partners(net: Network) -> None:
     assert not withdrawals_at_a_renaming(net, "shop", sharing("shop"), sharing("bank")), "live routes were withdrawn"
 
@@ -51,7 +49,6 @@ def test_control_offices_that_list_both_names_keep_them(net: Network) -> None:
     assert not withdrawals_at_a_renaming(net, "bank", easts, easts)
 
 
-@pytest.mark.known_bug("VP2", "does not name trust")
 def test_a_renamed_tenant_may_take_the_target_that_its_partner_has_left_to_it(net: Network) -> None:
     net.add("west", tenant="bank")
     service = net.add("service", vpn=sharing("bank"))

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "cli/configuring/first_names.h"
 #include "config/numbering.h"
 #include "config/numbering_json.h"
 #include "config/route_targets.h"
@@ -202,6 +203,7 @@ std::set<std::string> find_collisions(const Identities& fleet) {
   }
   for (const char* key : {"address", "mac", "rd"}) find_twins(fleet, key, found);
   find_public_overlaps(fleet, found);
+  find_namesakes(fleet, found);
   return found;
 }
 

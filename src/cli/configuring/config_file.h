@@ -22,7 +22,8 @@ struct ConfigFile {
   config::Document document;
   bool is_amended = false;  // `document` has more than `text`
   Origin site_origin;
-  std::vector<Origin> origins;  // of the customers
+  std::vector<Origin> origins;                   // of the customers
+  std::map<std::string, std::string> renamings;  // of other sites; see first_names.h
 
   // What the site is sent.
   [[nodiscard]] std::string body() const;

@@ -4,6 +4,7 @@
 
 #include "cli/configuring/collisions.h"
 #include "cli/configuring/extranets.h"
+#include "cli/configuring/first_names.h"
 #include "cli/sites/fleet.h"
 
 namespace perch::cli {
@@ -29,9 +30,16 @@ Identities proposals(const Arguments& arguments, std::vector<Delivery>& deliveri
   for (Delivery& delivery : deliveries) {
     const std::string& site = delivery.client.site().name;
     const bool may_replace_all = delivery.file.document.backup || arguments.prune || arguments.force;
-    if (!present.contains(site))
-      proposed[site] = present[site] = identities_of_recipient(delivery.client, may_replace_all);
-    overlay(proposed[site], delivery.file.document);
+    if (!present.contains(site)) present[site] = identities_of_recipient(delivery.client, may_replace_all);
+    Json& identities = proposed.try_emplace(site, present.at(site)).first->second;
+    const config::Document& document = delivery.file.document;
+    const config::TenantNames names = names_in(identities).with(delivery.file.renamings);
+    if (names.empty() || document.backup) {
+      overlay(identities, document);
+    } else if (const auto stored = names.stored(document)) {  // or else the site will say what is wrong
+      identities["tenant_names"] = names.table();
+      overlay(identities, *stored);
+    }
   }
   std::erase_if(proposed, [&](const auto& entry) { return entry.second == present.at(entry.first); });
   return proposed;
@@ -165,11 +173,10 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
   if (!fleet || arguments.unchecked) return {};
   Identities before;
   Identities after = proposals(arguments, deliveries, before);
-  if (after.empty() && !arguments.share_targets) return {};
-  for (auto& [site, identities] : after) {
-    hold_public_prefixes(identities, before.at(site));
-    if (arguments.confirm_within_s != 0) hold_for_trial(identities, before.at(site));
-  }
+  const auto has_newcomer = [&](Delivery& each) {
+    return names_a_newcomer(each.file.document, before.at(each.client.site().name));
+  };
+  if (after.empty() && !arguments.share_targets && std::ranges::none_of(deliveries, has_newcomer)) return {};
 
   Answers answers = get_each(*fleet, "/v1/identities");
   std::erase_if(answers.missing, [&](const auto& entry) { return before.contains(entry.first); });
@@ -180,6 +187,13 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
         answers.excuses());
   }
   for (auto& [site, identities] : answers.given) before.emplace(site, std::move(identities));
+  for (auto& [file, client] : deliveries)
+    file.renamings = renamings_for(file.document, client.site().name, before);
+  after = proposals(arguments, deliveries, before);
+  for (auto& [site, identities] : after) {
+    hold_public_prefixes(identities, before.at(site));
+    if (arguments.confirm_within_s != 0) hold_for_trial(identities, before.at(site));
+  }
   after.insert(before.begin(), before.end());
 
   std::set<std::string> collisions = find_collisions(with_held(after));

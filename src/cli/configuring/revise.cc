@@ -10,9 +10,11 @@
 #include "cli/configuring/bfd_warning.h"
 #include "cli/configuring/common_base.h"
 #include "cli/configuring/delivery.h"
+#include "cli/configuring/first_names.h"
 #include "cli/configuring/in_effect.h"
 #include "cli/output.h"
 #include "cli/progress.h"
+#include "cli/sites/fleet.h"
 
 namespace perch::cli {
 namespace {
@@ -38,6 +40,8 @@ void print_outcome(const Json& answer, bool dry_run, std::string_view label = {}
   print_diff(answer.value("diff", Json::array()));
   const char* would = dry_run ? "would be " : "";
   if (const std::string site = answer.at("site"); site != "unchanged") fmt::print("site {}{}\n", would, site);
+  for (const Json& name : answer.value("renamed", Json::array()))
+    fmt::print("tenant {} {}renamed {}\n", text_at(name, "from"), would, text_at(name, "to"));
   for (const char* outcome : kOutcomes) {
     for (const std::string name : answer.value(outcome, Json::array()))
       fmt::print("customer {} {}{}\n", name, would, outcome);
@@ -114,6 +118,7 @@ void add_other_trials(Client& client, Json& answer) {
 
 Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
                  Query query) {
+  if (!file.renamings.empty()) query["first_names"] = first_names_argument(file.renamings);
   try {
     Json answer = submit(client, arguments, path, file.body(), query);
     if (file.document.backup && !arguments.dry_run) add_other_trials(client, answer);
@@ -297,6 +302,22 @@ uint64_t before_latest(const Json& revisions, const std::string& caller, const s
   return before;
 }
 
+// Whose the new name is in the other sites, if anybody's.
+std::optional<std::string> find_first_name(const Arguments& arguments, const std::string& site) {
+  const std::optional<Target> fleet = whole_fleet(arguments.api);
+  if (!fleet || arguments.unchecked) return std::nullopt;
+  const Answers answers = get_each(*fleet, "/v1/identities");
+  const Identities all(answers.given.begin(), answers.given.end());
+  if (all.contains(site) && !all.at(site).contains("tenant_names")) return std::nullopt;  // it runs 0.3.0
+  if (!answers.missing.empty()) {
+    give_up(Cause::refused,
+            "the new name cannot be compared with every site's, and nothing was changed; --unchecked goes "
+            "ahead{}",
+            answers.excuses());
+  }
+  return first_name_elsewhere(arguments.new_name, site, all);
+}
+
 void roll_back_a_part(Client& client, Arguments arguments) {
   Json request = arguments.only_revision ? Json{{"only", *arguments.only_revision}}
                                          : Json{{"customer", arguments.customer}};
@@ -403,7 +424,9 @@ void rename_tenant(const Arguments& arguments) {
   Client client(arguments.api);
   Arguments noted = arguments;
   if (noted.comment.empty()) noted.comment = fmt::format("{} to {}", arguments.name, arguments.new_name);
-  const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
+  Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
+  if (const auto first = find_first_name(arguments, client.site().name))
+    query["first_names"] = first_names_argument({{*first, arguments.new_name}});
   const std::string path = fmt::format("/v1/tenants/{}/rename", arguments.name);
   const config::Document nothing_else;
   report(client, arguments, submit(client, noted, path, Json{{"to", arguments.new_name}}.dump(), query),

@@ -51,7 +51,12 @@ std::vector<Records> record_groups(const Stored& stored) {
     history[keys::kTrial] = encode(std::max(stored.trial_left_ms, 1u));
   if (!stored.trials.open.empty()) history[keys::kTrials] = encode(stored.trials);
 
-  std::vector<Records> groups{std::move(tokens), precautions(stored), std::move(audit), std::move(history)};
+  Records names;
+  if (!stored.catalog.tenant_names.empty())
+    names[keys::kCatalog] = encode(CatalogRecord{.tenant_names = stored.catalog.tenant_names});
+
+  std::vector<Records> groups{std::move(names), std::move(tokens), precautions(stored), std::move(audit),
+                              std::move(history)};
   for (const bool is_on_trial : {true, false}) {
     for (auto undo = stored.undos.rbegin(); undo != stored.undos.rend(); ++undo) {
       if (stored.trials.open.contains(undo->first) == is_on_trial)
@@ -81,13 +86,6 @@ std::string list_text(const auto& customers, const auto& json_of) {
   }
   if (!text.empty()) text += ']';
   return text;
-}
-
-std::string customers_text(const std::vector<SharedCustomer>& customers, bool with_secrets) {
-  return list_text(customers, [&](const SharedCustomer& customer) {
-    const config::Customer& config = customer.record->config;
-    return config::to_json(with_secrets ? config : config::redacted(config));
-  });
 }
 
 std::string join(const config::Document& head, const std::string& customers) {
@@ -125,10 +123,13 @@ config::Backup describe_backup(const Stored& stored, const std::vector<SharedCus
 
 }  // namespace
 
-std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers) {
+std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers,
+                          const config::TenantNames& names) {
   config::Document shown = head;
-  if (shown.site) shown.site = config::redacted(*shown.site);
-  return join(shown, customers_text(customers, /*with_secrets=*/false));
+  if (shown.site) shown.site = names.shown(config::redacted(*shown.site));
+  return join(shown, list_text(customers, [&](const SharedCustomer& customer) {
+                return config::to_json(names.shown(config::redacted(customer.record->config)));
+              }));
 }
 
 std::string backup_text(const Stored& stored) {
@@ -145,7 +146,8 @@ std::string backup_text(const Stored& stored) {
 std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers) {
   config::Document head{.based_on = raw(rest.catalog.revision), .site = rest.catalog.site};
   config::Backup& backup = head.backup.emplace(describe_backup(rest, customers));
-  const std::string configs = customers_text(customers, /*with_secrets=*/true);
+  const std::string configs = list_text(
+      customers, [](const SharedCustomer& customer) { return config::to_json(customer.record->config); });
   // The backup of the largest site must still be small enough to be restored.
   const size_t used = join(head, "").size() + configs.size() + kFramingBytes;
   const size_t room = config::kMaxDocumentSize.bytes - std::min(used, config::kMaxDocumentSize.bytes);

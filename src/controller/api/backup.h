@@ -3,7 +3,7 @@
 // The text of a backup, from the leader or from a stopped controller's disk. Beside the config it carries the
 // tokens, the history and the audit log as etcd's own records, which every later release can read.
 
-#include "config/document.h"
+#include "config/tenant_names.h"
 #include "controller/store/records.h"
 
 namespace perch::controller {
@@ -13,8 +13,9 @@ struct SharedCustomer {
   std::shared_ptr<const CustomerRecord> record;
 };
 
-// `head` with these customers, as JSON, without their secrets.
-std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers);
+// `head` with these customers, as JSON, without their secrets, and with their tenants' present names.
+std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers,
+                          const config::TenantNames& names);
 
 std::string backup_text(const Stored& stored);
 

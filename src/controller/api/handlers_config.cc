@@ -1,5 +1,7 @@
 // The requests that read and change config, its history and its backups.
 
+#include <absl/strings/str_split.h>
+
 #include "config/one_line.h"
 #include "config/secrets.h"
 #include "config/text.h"
@@ -31,14 +33,29 @@ Signature signature_of(const Call& call, const char* action) {
   return signature;
 }
 
+// As in "zenith:bank,florist:florist". Nothing if it is malformed.
+std::optional<FirstNames> first_names_in(const Call& call) {
+  FirstNames names;
+  const std::string text = call.argument("first_names");
+  for (const auto pair : absl::StrSplit(text, ',', absl::SkipEmpty())) {
+    const std::vector<std::string> both = absl::StrSplit(pair, ':');
+    if (both.size() != 2 || !security::is_name(both[0]) || !security::is_name(both[1])) return std::nullopt;
+    names[both[0]] = both[1];
+  }
+  return names;
+}
+
 using Flags = std::initializer_list<std::string_view>;
 
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_arguments(const Call& call, Flags own_flags = {}) {
   for (const auto& [key, value] : call.request.query) {
     if (key == "compared" && parse_ticket(value)) continue;  // a reservation
-    if (key == "dry_run" || key == "diff" || key == "keep_tokens" || key == "compared" ||
-        std::ranges::count(own_flags, key) != 0) {
+    if (key == "first_names" && std::ranges::count(own_flags, key) != 0) {
+      if (!first_names_in(call))
+        return invalid({key, "must be tenants' names, as in PRESENT:FIRST,PRESENT:FIRST"});
+    } else if (key == "dry_run" || key == "diff" || key == "keep_tokens" || key == "compared" ||
+               std::ranges::count(own_flags, key) != 0) {
       if (value != "true" && value != "false") return invalid({key, "must be true or false"});
     } else if (key == "comment" || key == "request_id") {
       if (!config::is_one_line(value, kMaxNoteBytes))
@@ -66,6 +83,15 @@ Response conflict_by_name(const Edit& edit, config::Problem problem) {
   return conflict(to_string(problem));
 }
 
+// The catalog knows a tenant only by its first name.
+void explain_first_names(std::string& message, const config::TenantNames& names) {
+  const std::set<std::string> words = absl::StrSplit(message, absl::ByAnyChar(" ,;"));
+  for (const std::string& word : words) {
+    if (!words.contains(names.present(word)))
+      message += fmt::format(" (tenant {} is now called {})", word, names.present(word));
+  }
+}
+
 Answer submit(const Call& call, Edit edit, const char* action,
               const std::function<void(Applied&)>& once_stored = {}) {
   edit.dry_run |= call.flag("dry_run");
@@ -75,7 +101,7 @@ Answer submit(const Call& call, Edit edit, const char* action,
   }
   edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
   // What a trial has given up is among the site's identities still, so its way back stays open.
-  if (!edit.only_compares && !edit.renames_tenant && !edit.only_ends_trials) {
+  if (!edit.only_compares && !edit.merges_tenants && !edit.only_ends_trials) {
     const auto claims =
         call.leader.public_claims.check(*edit.document, call.request, call.cell().now() - call.waited);
     if (!claims) return std::nullopt;
@@ -93,14 +119,16 @@ Answer submit(const Call& call, Edit edit, const char* action,
     response.summary = summary_of(done->record);
     return response;
   }
-  const auto& [problem, kind] = applied.error();
+  auto [problem, kind] = applied.error();
+  explain_first_names(problem.message, *call.cell().tenant_names);
   if (kind == Rejection::Kind::not_free_yet && call.waited < kWaitUntilFree) return std::nullopt;
   if (kind == Rejection::Kind::forbidden) return forbidden(to_string(problem));
   if (kind == Rejection::Kind::overtaken) return overtaken(problem.message);
   if (kind != Rejection::Kind::invalid) return conflict(to_string(problem));
   if (problem.path == "request_id") return invalid(problem);
-  return edit.is_rollback || edit.renames_tenant ? conflict_by_name(edit, problem)
-                                                 : invalid_in(call.request.body, problem);
+  return edit.is_rollback || std::string_view(action) == "rename-tenant"
+             ? conflict_by_name(edit, problem)
+             : invalid_in(call.request.body, problem);
 }
 
 Answer submit_deletion(const Call& call, Edit edit) {
@@ -160,8 +188,15 @@ Result<WayBack, Response> way_back_for_customer(const Call& call, const std::str
   const Signature& signature = last->signature;
   const uint64_t before = raw(last->revision) - 1;
   const bool is_rollback = signature.action == "rollback" && last->trial != Trial::open;
-  if (!is_rollback && signature.author == call.request.caller.name)
-    return WayBack{Revision{before}, Extent{{name}}};
+  if (!is_rollback && signature.author == call.request.caller.name) {
+    // A name is the whole tenant's, so a renaming cannot be undone for one customer.
+    if (signature.action == "rename-tenant" && last->renamings.empty())
+      return way_back_from_revision(call.leader.catalog.history(), last->revision);
+    const bool is_on_trial = last->trial == Trial::open;
+    return WayBack{Revision{before},
+                   Extent{.customers = {name},
+                          .tenants = is_on_trial ? Extent::of(*last).tenants : std::set<std::string>()}};
+  }
   return conflict(
       fmt::format("the last change of {0}, revision {1}, is {2}by {3}, and nothing was changed; to undo it "
                   "all the same, {3} "
@@ -194,7 +229,11 @@ std::optional<config::Site> site_of(const Cell& cell) {
 
 // All that a backup is made from, but for the customers.
 Stored state_for_backup(const LeaderState& leader) {
-  Stored stored{.catalog = {leader.catalog.revision(), leader.catalog.last_id(), site_of(leader.cell)},
+  Stored stored{.catalog = {leader.catalog.revision(),
+                            leader.catalog.last_id(),
+                            site_of(leader.cell),
+                            {},
+                            leader.cell.tenant_names->table()},
                 .fenced = leader.cell.fleet.fenced(),
                 .vacated = leader.catalog.vacated().stored_records(),
                 .tokens = leader.tokens.all(),
@@ -239,7 +278,7 @@ bool is_backup(const config::Document& document) {
 }
 
 Answer apply_document(const Call& call) {
-  auto edit = edit_in(call, {"force", "prune"});
+  auto edit = edit_in(call, {"force", "prune", "first_names"});
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
   if (document.backup) return invalid({"backup", "this is a backup; give it to `perch restore`"});
@@ -251,6 +290,14 @@ Answer apply_document(const Call& call) {
     edit->prunes = true;
   }
   edit->may_change_site = call.request.caller.access == Access::admin;
+  auto adopted = names_to_adopt(*call.cell().tenant_names, first_names_in(call).value());
+  if (!adopted) return conflict(adopted.error().message);
+  edit->names = *std::move(adopted);
+  if (const config::TenantNames names = call.cell().tenant_names->with(edit->names); !names.empty()) {
+    auto stored = names.stored(document);
+    if (!stored) return conflict(to_string(stored.error()));
+    edit->document = std::make_shared<config::Document>(*std::move(stored));
+  }
   return submit(call, std::move(*edit), "apply");
 }
 
@@ -297,7 +344,8 @@ Answer apply(const Call& call) {
 Answer get_config(const Call& call) {
   const config::Document head{.based_on = raw(call.leader.catalog.revision()), .site = site_of(call.cell())};
   return Response{
-      .render = [head, customers = stored_customers(call.cell())] { return redacted_text(head, customers); },
+      .render = [head, customers = stored_customers(call.cell()),
+                 names = call.cell().tenant_names] { return redacted_text(head, customers, *names); },
       .is_bulky = true};
 }
 
@@ -318,12 +366,19 @@ Answer list_identities(const Call& call) {
   for (const auto& [trial, open] : catalog.history().trials())
     on_trial.push_back(catalog.history().changes_in(*catalog.history().find(trial)));
   Response response =
-      deferred([site = call.cell().site, records = stored_customers(call.cell()), held = std::move(held),
-                on_trial = std::move(on_trial), reserved = call.leader.public_claims.list_reservations()] {
+      deferred([site = call.cell().site, records = stored_customers(call.cell()),
+                names = call.cell().tenant_names, held = std::move(held), on_trial = std::move(on_trial),
+                reserved = call.leader.public_claims.list_reservations()] {
         Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
         if (!reserved.empty()) view["reserved"] = reserved;
         if (site) view["numbering"] = numbering_view(*site);
-        for (const auto& [id, record] : records) view["customers"].push_back(identity_view(record->config));
+        std::set<std::string> named;
+        if (site) config::add_tenants_named(site->shared, named);
+        for (const auto& [id, record] : records) {
+          view["customers"].push_back(identity_view(record->config));
+          config::add_tenants_named(record->config, named);
+        }
+        view.update({{"tenants_named", named}, {"tenant_names", names->table()}});
         for (const auto& find_changes : on_trial) {
           const Changes changes = find_changes().value_or(Changes{});
           if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
@@ -346,10 +401,12 @@ Answer get_site(const Call& call) {
   });
   return ok({{"revision", raw(cell.site_revision)},
              {"customers_behind", behind},
-             {"config", config::to_json(config::redacted(*cell.site))}});
+             {"config", config::to_json(cell.tenant_names->shown(config::redacted(*cell.site)))}});
 }
 
-Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true, .may_change_site = true}); }
+Answer delete_site(const Call& call) {
+  return submit_deletion(call, {.deletes_site = true, .may_change_site = true});
+}
 Answer delete_customer(const Call& call) { return submit_deletion(call, {.deletions = {call.names[0]}}); }
 
 Answer list_revisions(const Call& call) {
@@ -415,7 +472,7 @@ Answer rollback(const Call& call) {
 }
 
 Answer rename_tenant(const Call& call) {
-  if (auto refusal = check_arguments(call)) return refusal;
+  if (auto refusal = check_arguments(call, {"first_names"})) return refusal;
   const auto body = object_in(call.request, {"to"});
   if (!body) return body.error();
   const Json to = body->value("to", Json());
@@ -424,8 +481,11 @@ Answer rename_tenant(const Call& call) {
   if (const RevisionRecord* done = call.leader.catalog.history().made_by(signature_of(call, "rename-tenant")))
     return ok(outcome_view(*done));
   if (awaits_restore(call.cell())) return config_is_lost();
-  auto edit = renaming_of(call.cell(), call.names[0], to);
-  return edit ? submit(call, std::move(*edit), "rename-tenant") : not_found(edit.error().message);
+  const std::string& from = call.names[0];
+  if (!knows_tenant(call.cell(), from))
+    return not_found(fmt::format("no customer has the tenant {}, or names it", config::abridged(from)));
+  auto edit = renaming_of(call.cell(), call.leader.catalog.history(), from, to, first_names_in(call).value());
+  return edit ? submit(call, std::move(*edit), "rename-tenant") : conflict(edit.error().message);
 }
 
 Answer spread_customers(const Call& call) {
@@ -502,6 +562,8 @@ Answer restore(const Call& call) {
   }
   edit->prunes = true;
   edit->replaces = true;
+  edit->names = records->catalog.tenant_names;
+  for (const auto& [first, present] : cell.tenant_names->table()) edit->names.try_emplace(first, first);
   edit->may_change_site = true;
   // A backup from a later revision shows that etcd has lost writes, unless it cannot be this site's at all.
   if (const Revision based_on{*document.based_on};

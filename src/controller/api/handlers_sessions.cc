@@ -154,7 +154,8 @@ Answer set_shutdown(const Call& call, bool shutdown) {
   const std::string name = body->value(kind, "");
   const std::string message = body->value("message", "");
   const auto applied =
-      store_edit(call, {.document = document, .switched = switched, .may_change_site = customer->is_border()}, shutdown ? "disable" : "enable",
+      store_edit(call, {.document = document, .switched = switched, .may_change_site = customer->is_border()},
+                 shutdown ? "disable" : "enable",
                  fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message));
   if (!applied) return conflict(to_string(applied.error().problem));
   const RevisionRecord& record = applied->record;

@@ -19,12 +19,22 @@ Json change_view(const char* kind, const std::string& name,
   return {{"kind", kind}, {"name", name}, {"differences", std::move(lines)}};
 }
 
+template <class Config>
+std::vector<config::Difference> diff_as_shown(const Config* before, const Config* after,
+                                              const Changes& changes) {
+  const auto was = before ? std::optional(changes.names.before->shown(*before)) : std::nullopt;
+  const auto is = after ? std::optional(changes.names.after->shown(*after)) : std::nullopt;
+  return config::diff(was ? &*was : nullptr, is ? &*is : nullptr);
+}
+
 }  // namespace
 
 Json outcome_view(const RevisionRecord& record) {
   Json view{{"revision", raw(record.revision)}, {"site", record.site},       {"created", record.created},
             {"changed", record.changed},        {"deleted", record.deleted}, {"unchanged", record.unchanged}};
   if (!record.lost_tokens.empty()) view["lost_tokens"] = record.lost_tokens;
+  for (const NewName& name : record.new_names)
+    view["renamed"].push_back({{"from", name.from}, {"to", name.to}});
   constexpr std::array kTrials{"", "awaited", "confirmed", "rolled_back"};
   if (record.trial != Trial::none && raw(record.trial) < kTrials.size())
     view["confirmation"] = kTrials[raw(record.trial)];
@@ -51,11 +61,13 @@ std::string text_with_diff(const Json& view, const Changes& changes) {
   text.replace(text.size() - 1, 1, R"(,"diff":[)");
   const auto add = [&](const Json& change) { text += (text.back() == '[' ? "" : ",") + to_text(change); };
   if (const auto& [before, after] = changes.site; before || after)
-    add(change_view("site", (after ? after : before)->name, config::diff(before.get(), after.get())));
+    add(change_view("site", (after ? after : before)->name,
+                    diff_as_shown(before.get(), after.get(), changes)));
   for (const auto& [before, after] : changes.customers) {
     if (!before && !after) continue;
-    add(change_view("customer", (after ? after : before)->config.name,
-                    config::diff(before ? &before->config : nullptr, after ? &after->config : nullptr)));
+    add(change_view(
+        "customer", (after ? after : before)->config.name,
+        diff_as_shown(before ? &before->config : nullptr, after ? &after->config : nullptr, changes)));
   }
   text += "]}";
   return text;

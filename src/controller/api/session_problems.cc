@@ -89,8 +89,9 @@ void add_refused_routes(const Cell& cell, const WellCustomers& well, std::vector
         "add {{target: \"{2}\", with: [{1}]}} to its vpn.shared_targets, and {{target: \"{2}\", with: "
         "[{5}]}} to the "
         "other's; if not, give one of them another target",
-        name, route.tenant(), config::to_string(config::ExtendedCommunity{route.target()}), route.prefix(),
-        route.next_hop(), customer.config().tenant_or_name());
+        name, cell.tenant_names->present(route.tenant()),
+        config::to_string(config::ExtendedCommunity{route.target()}), route.prefix(), route.next_hop(),
+        cell.tenant_names->present(customer.config().tenant_or_name()));
   }
   if (!fault.customers.empty()) faults.push_back(std::move(fault));
 }

@@ -83,6 +83,7 @@ struct CustomerFacts {
   std::string problem;
   bool is_forwarded_at_gate = false;
   Duration pause{};
+  std::shared_ptr<const config::TenantNames> tenant_names;
 };
 
 Json to_json(const CustomerFacts& facts, bool with_config) {
@@ -101,7 +102,8 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
   if (is_disabled(facts.stored->config)) view["is_disabled"] = true;
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
-  if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
+  if (with_config)
+    view["config"] = config::to_json(facts.tenant_names->shown(config::redacted(facts.stored->config)));
   return view;
 }
 
@@ -172,7 +174,8 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
                       .whereabouts = whereabouts_of(cell, customer),
                       .move = first_move(cell, customer),
                       .problem = customer.obstacle,
-                      .is_forwarded_at_gate = is_forwarded_at_gate(customer)};
+                      .is_forwarded_at_gate = is_forwarded_at_gate(customer),
+                      .tenant_names = cell.tenant_names};
   // The reason for which it is held back may name another customer.
   if (reader == Access::customer && !customer.latest() && !facts.problem.empty())
     facts.problem = "it cannot be started yet; the site's operators can see why";

@@ -74,7 +74,7 @@ std::optional<TargetConflict> check_retired(const RetiredTargets& retired, std::
   }
   for (CustomerEdit& taker : takers) {
     const std::string& tenant = taker.after->tenant_or_name();
-    if (taker.before != nullptr) show(tenant, *taker.before);  // it may have been renamed
+    if (taker.before != nullptr) show(tenant, *taker.before);  // it may have been merged
     if (shown.contains(tenant)) taker.before = &shown.at(tenant);
   }
   return retired.check(takers, site);
@@ -152,9 +152,9 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (const Result<> in_order = edit.check_order ? edit.check_order(applied.record) : Ok{}; !in_order)
     return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
-  if (auto rejection = check_free(edit, with_names_of_holds(*plan, applied.record.renamings)))
+  if (auto rejection = check_free(edit, *plan)) return *rejection;
+  if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(edit, *plan))
     return *rejection;
-  if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(edit, *plan)) return *rejection;
   if (auto rejection = edit.only_compares ? std::nullopt : check_format(edit, *plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
@@ -163,7 +163,6 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
 
   size_.store(*growth);
   store(edit, *plan);
-  rename_holds(applied.record.renamings);
   applied.record.revision = revision_;
   applied.record.trial = edit.confirm_within ? Trial::open : Trial::none;
   update_trials(edit);
@@ -187,6 +186,7 @@ Result<Applied, Rejection> Catalog::repeat(const Edit& edit, const RevisionRecor
 Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   const config::Document& document = *edit.document;
   Plan plan{.site = edit.deletes_site ? nullptr : cell_.site, .heirs_wait = edit.replaces};
+  plan_names(edit, plan);
   if (document.site) {
     auto site = complete_site(edit);
     if (!site) return site.error();
@@ -256,7 +256,14 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
     if (const auto problem = inherit(*record, before, backup.has_value())) return change.locate(*problem);
     if (const auto problem = part_labels(change, backup.has_value())) return change.locate(*problem);
     config::fill_templates(record->config, plan.site->shared);
-    if (before && record->config == with_templates(before->stored, *plan.site)->config) continue;
+    // A renamed tenant is always written out, though it may be stored as the customer's own name.
+    if (before && plan.names->table().contains(wanted.tenant) &&
+        before->config().tenant_or_name() == wanted.tenant)
+      record->config.tenant = before->config().tenant;
+    // One that only shows a new name is stored again too, so that a file from before that is a conflict.
+    if (before && record->config == with_templates(before->stored, *plan.site)->config &&
+        plan.names->is_shown_alike(record->config, *cell_.tenant_names))
+      continue;
     plan.changes.push_back(std::move(change));
   }
   return std::nullopt;
@@ -287,6 +294,8 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
       {.revision = revision_, .signature = edit.signature, .unchanged = edit.document->customers.size()}};
   RevisionRecord& record = applied.record;
   record.keeps_tokens = edit.keeps_tokens;
+  record.new_names = plan.new_names;
+  applied.changes.names = {cell_.tenant_names, plan.names};
   if (plan.changes_site) {
     record.site = !plan.site ? "deleted" : cell_.site ? "changed" : "created";
     applied.changes.site = {cell_.site, plan.site};
@@ -299,7 +308,10 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
     const Customer* earlier = change.before ? change.before : change.replaced;
     applied.changes.customers.push_back({earlier ? earlier->stored : nullptr, change.record});
     replaced.insert(change.replaced);
-    if (auto renaming = renaming_in(edit, change)) record.renamings.push_back(*std::move(renaming));
+    const config::Customer& next = change.record->config;
+    if (change.before && change.before->config().tenant_or_name() != next.tenant_or_name())
+      record.renamings.push_back(
+          {next.name, change.before->config().tenant_or_name(), next.tenant_or_name()});
   }
   for (const Customer* customer : plan.deletions) {
     if (customer->is_border()) continue;
@@ -465,6 +477,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   for (const auto& [customer, next] : givers_in(plan))
     vacated_.note(*customer, next, plan.site.get(), revision_);
   cell_.site = plan.site;
+  cell_.tenant_names = plan.names;
   if (plan.changes_site) cell_.site_revision = revision_;
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
@@ -484,7 +497,8 @@ void Catalog::skip_to(Revision revision, CustomerId last_id) {
 
 void Catalog::store_catalog(bool changes_site) {
   const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
-  cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
+  cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision,
+                                                 cell_.tenant_names->table()});
   cell_.ledger.then([this, committed = Cell::Committed{revision_, cell_.site}](Outcome outcome) {
     if (outcome == Outcome::committed) cell_.committed = committed;
   });

@@ -5,7 +5,7 @@
 // check nothing: its secrets are restored here, and what is to be stored is validated here.
 //
 // The tenant is part of a customer's identity. An edit that gives it another deletes the customer and creates
-// a new one, unless that is known to be another name of the same party.
+// a new one, unless it merges the two tenants or undoes that. Here a tenant always goes by its first name.
 
 #include "config/document.h"
 #include "controller/catalog/claims.h"
@@ -20,7 +20,8 @@ namespace perch::controller {
 struct Edit {
   std::shared_ptr<const config::Document> document = std::make_shared<config::Document>();
   std::vector<std::string> deletions;
-  bool prunes = false;  // deletes every customer that the document lacks
+  config::TenantNames::Table names;  // what these tenants are to be called
+  bool prunes = false;               // deletes every customer that the document lacks
   bool deletes_site = false;
   bool is_rollback = false;
   bool is_partial = false;         // a rollback of some customers, or of one revision
@@ -33,7 +34,7 @@ struct Edit {
 
   std::optional<Switched> switched;  // all that a disable or an enable changes, which no trial keeps out
   bool may_change_site = false;
-  bool renames_tenant = false;  // every tenant that it changes stays the same party
+  bool merges_tenants = false;  // a customer that it gives another tenant stays the same customer
   bool keeps_tokens = false;    // even of a customer that is left with none of its circuits
 
   // One customer may take what another has at present. It is then made anew, as is one whose identity
@@ -100,14 +101,18 @@ class Catalog {
   };
 
   struct Plan {
-    std::shared_ptr<const config::Site> site;  // afterwards
+    std::shared_ptr<const config::Site> site;          // afterwards
+    std::shared_ptr<const config::TenantNames> names;  // likewise
+    std::vector<NewName> new_names;
     bool changes_site = false;
-    bool keeps_ids = false;  // of a backup
+    bool keeps_ids = false;   // of a backup
     bool heirs_wait = false;  // see Edit::replaces
     std::vector<Change> changes;
     std::vector<Customer*> deletions;
 
-    [[nodiscard]] bool empty() const { return !changes_site && changes.empty() && deletions.empty(); }
+    [[nodiscard]] bool empty() const {
+      return !changes_site && changes.empty() && deletions.empty() && new_names.empty();
+    }
     [[nodiscard]] std::vector<CustomerEdit> customer_edits() const;
     [[nodiscard]] std::set<const Customer*> edited() const;  // changed or deleted
     [[nodiscard]] config::Problem locate(const TargetConflict& conflict) const;
@@ -127,11 +132,10 @@ class Catalog {
   // catalog_tenants.cc
   [[nodiscard]] bool is_same_party(const Edit& edit, const config::Customer& before,
                                    const config::Customer& after) const;
-  [[nodiscard]] std::optional<Renaming> renaming_in(const Edit& edit, const Change& change) const;
-  static Plan with_names_of_holds(Plan plan, const std::vector<Renaming>& renamings);
+  void plan_names(const Edit& edit, Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_names(const Plan& plan) const;
   [[nodiscard]] static std::optional<config::Problem> part_labels(Change& change, bool returns);
   std::vector<std::string> revoke_tokens(const Edit& edit, const Plan& plan);
-  void rename_holds(const std::vector<Renaming>& renamings);
   // catalog_borders.cc
   [[nodiscard]] Result<config::Site, config::Problem> complete_site(const Edit& edit) const;
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
@@ -144,7 +148,8 @@ class Catalog {
   [[nodiscard]] std::optional<config::Problem> check_site(const Plan& plan) const;
   // catalog_backbone.cc
   static std::optional<config::Problem> check_remote_subnets(const Plan& plan, const config::Site* stored);
-  [[nodiscard]] std::optional<config::Problem> check_sandbox_pools(const Plan& plan, const config::Site* stored) const;
+  [[nodiscard]] std::optional<config::Problem> check_sandbox_pools(const Plan& plan,
+                                                                   const config::Site* stored) const;
   static std::optional<config::Problem> check_new_identities(const Plan& plan);
   // catalog_pairs.cc
   void choose_pairs(const Edit& edit, Plan& plan) const;

@@ -107,8 +107,8 @@ std::optional<Problem> Catalog::check_new_identities(const Plan& plan) {
     if (change.before || change.index == Change::kBorder) continue;
     const config::Identity& identity = change.record->config.identity;
     if (const auto problem = find_trespass(identity, *plan.site)) return change.locate(*problem);
-    // A reflector passes on one route for each RD and prefix, and nothing tells us of a stranger with the same
-    // RD.
+    // A reflector passes on one route for each RD and prefix, and nothing tells us of a stranger with the
+    // same RD.
     if (is_known_to_be_ours(identity, *plan.site)) continue;
     if (change.replaced && change.replaced->config().identity.rd == identity.rd) continue;
     return change.locate(

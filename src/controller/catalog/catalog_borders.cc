@@ -152,8 +152,7 @@ bool Catalog::has_room_for_borders(const config::Document& document) const {
 Result<config::Site, config::Problem> Catalog::complete_site(const Edit& edit) const {
   config::Site site = edit.document->site.value();
   // A backup or a rollback brings back the site as it was stored.
-  if (config::has_borders_by_default(site) && !edit.document->backup &&
-      has_room_for_borders(*edit.document))
+  if (config::has_borders_by_default(site) && !edit.document->backup && has_room_for_borders(*edit.document))
     site.borders.emplace();
   if (auto problem = config::restore_secrets(site, cell_.site.get(), edit.document->backup.has_value()))
     return problem->under("site");

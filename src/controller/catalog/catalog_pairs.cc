@@ -99,15 +99,18 @@ std::optional<config::Problem> Catalog::check_pairs_exist(const Plan& plan) cons
   return std::nullopt;
 }
 
-// A node or a controller of an earlier release would refuse what it cannot hold. A way back does not wait for
-// a controller that is silent: those that answer are a majority, so every later majority has one that can lead.
+// A node or a controller of an earlier release would refuse what it cannot hold. A way back or a renaming
+// does not wait for a controller that is silent: those that answer are a majority, so every later majority
+// has one that can lead.
 std::optional<Rejection> Catalog::check_format(const Edit& edit, const Plan& plan) const {
   Format needed = plan.changes_site && plan.site ? format_needed(*plan.site) : kFormats.oldest;
   for (const Change& change : plan.changes) needed = std::max(needed, format_needed(change.record->config));
+  if (!plan.names->empty()) needed = std::max(needed, kIdentityFormat);
   if (needed == kFormats.oldest || needed <= format_of_config(cell_)) return std::nullopt;
-  const Result<> spoken = check_spoken_by_all(cell_, needed, /*must_all_answer=*/!edit.document->backup);
+  const bool must_all_answer = !edit.document->backup && plan.new_names.empty();
+  const Result<> spoken = check_spoken_by_all(cell_, needed, must_all_answer);
   if (spoken) return std::nullopt;
-  config::Problem problem{"", "a setting can be used"};
+  config::Problem problem{"", plan.new_names.empty() ? "a setting can be used" : "a tenant can be renamed"};
   if (has_asbrs(plan.site.get()) && !has_asbrs(cell_.site.get()))
     problem = {"site.borders.peers", "can have an ASBR"};
   if (pair_count(plan.site.get()) > 1 && pair_count(cell_.site.get()) == 1)

@@ -2,8 +2,8 @@
 // that a rollback meets the same rules as an apply.
 //
 // Some rules are younger than the config that sites have stored. Their problems are excused as far as a
-// precedent has them too: a config that was once stored whole. A customer from the history beside today's site
-// is no precedent, as those two may never have met. See journal/judging-the-config.md.
+// precedent has them too: a config that was once stored whole. A customer from the history beside today's
+// site is no precedent, as those two may never have met. See journal/judging-the-config.md.
 
 #include "config/cost.h"
 #include "config/shared.h"
@@ -55,9 +55,10 @@ std::optional<Problem> check_partners_fit(const Resident& next, const Resident* 
     if (stored != nullptr && std::ranges::count(open_targets(stored->customer), target) != 0) continue;
     return Problem{
         "vpn.shared_targets",
-        fmt::format("the partners of {} do not fit into a route; name several at once, as in bank-*, or lower "
-                    "vpn.backbone_filter.max_attribute_bytes by 8 for each",
-                    config::to_string(target))};
+        fmt::format(
+            "the partners of {} do not fit into a route; name several at once, as in bank-*, or lower "
+            "vpn.backbone_filter.max_attribute_bytes by 8 for each",
+            config::to_string(target))};
   }
   return std::nullopt;
 }
@@ -130,7 +131,8 @@ class Catalog::Jury {
     for (const Rule rule : {check_alone, check_service, check_partners_fit, check_sessions_are_ebgp}) {
       if (rule == check_alone && !is_changed) continue;
       const auto beside = [&](const Resident& former) { return rule(next, &former); };
-      if (auto problem = stored.empty() ? rule(next, nullptr) : unless_excused(stored, beside)) return problem;
+      if (auto problem = stored.empty() ? rule(next, nullptr) : unless_excused(stored, beside))
+        return problem;
     }
     return std::nullopt;
   }
@@ -169,6 +171,7 @@ std::vector<Catalog::Precedent> Catalog::precedents_of(const Edit& edit, const P
 
 std::optional<Problem> Catalog::find_problem(const Plan& plan, std::span<const Precedent> precedents) {
   if (!plan.site) return std::nullopt;
+  if (auto problem = check_names(plan)) return problem;
   if (auto problem = check_pairs_exist(plan)) return problem;
   if (auto problem = check_site(plan)) return problem;
   if (auto problem = check_customers(plan, precedents)) return problem;
@@ -194,14 +197,16 @@ std::optional<Problem> Catalog::check_customers(const Plan& plan, std::span<cons
   };
   for (const Change& change : plan.changes) {
     if (change.index == Change::kBorder) continue;
-    if (const auto problem = check(change.record->config, /*is_changed=*/true)) return change.locate(*problem);
+    if (const auto problem = check(change.record->config, /*is_changed=*/true))
+      return change.locate(*problem);
   }
   if (!plan.changes_site) return std::nullopt;
   const std::set<const Customer*> edited = plan.edited();
   for (const auto& [name, id] : cell_.ids) {
     const Customer& customer = cell_.customers.at(id);
     if (edited.contains(&customer)) continue;
-    if (const auto problem = check(with_templates(customer.stored, *plan.site)->config, /*is_changed=*/false)) {
+    if (const auto problem =
+            check(with_templates(customer.stored, *plan.site)->config, /*is_changed=*/false)) {
       const bool is_of_asn = problem->path.ends_with("].asn") && cell_.site->asn != plan.site->asn;
       return Problem{is_of_asn ? "site.asn" : "site.shared",
                      fmt::format("does not suit customer {}: {}", name, to_string(*problem))};

@@ -32,46 +32,38 @@ bool Catalog::Change::meets_replaced(Ipv4Address address, config::Label label) c
 
 bool Catalog::is_same_party(const Edit& edit, const config::Customer& before,
                             const config::Customer& after) const {
-  if (before.tenant_or_name() == after.tenant_or_name() || edit.renames_tenant) return true;
+  if (before.tenant_or_name() == after.tenant_or_name() || edit.merges_tenants) return true;
   return edit.document->backup && before.identity == after.identity &&
-         history_.was_renamed({before.name, after.tenant_or_name(), before.tenant_or_name()},
-                              /*exists=*/true);
+         history_.has_merged({before.name, after.tenant_or_name(), before.tenant_or_name()});
 }
 
-// A deleted customer that returns under an earlier name of its tenant undoes a renaming too.
-std::optional<Renaming> Catalog::renaming_in(const Edit& edit, const Change& change) const {
-  const config::Customer& next = change.record->config;
-  const std::string& tenant = next.tenant_or_name();
-  if (change.before != nullptr) {
-    const std::string& former = change.before->config().tenant_or_name();
-    return former != tenant ? std::optional(Renaming{next.name, former, tenant}) : std::nullopt;
+void Catalog::plan_names(const Edit& edit, Plan& plan) const {
+  plan.names = cell_.tenant_names;
+  for (const auto& [tenant, name] : edit.names) {
+    const std::string& former = cell_.tenant_names->present(tenant);
+    if (former != name) plan.new_names.push_back({tenant, former, name});
   }
-  const auto former = edit.document->backup ? vacated_.tenant_of_deleted(next) : std::nullopt;
-  if (!former || *former == tenant || !history_.was_renamed({next.name, tenant, *former}, /*exists=*/false))
-    return std::nullopt;
-  return Renaming{next.name, *former, tenant};
+  if (!plan.new_names.empty())
+    plan.names = std::make_shared<config::TenantNames>(plan.names->with(edit.names));
 }
 
-// The holds bear the names that tenants have before the edit, so new customers are compared under those.
-Catalog::Plan Catalog::with_names_of_holds(Plan plan, const std::vector<Renaming>& renamings) {
-  std::map<std::string_view, std::string> tenants;  // by customer
-  std::set<std::pair<std::string, std::string>> names;
-  for (const auto& [customer, from, to] : renamings) {
-    tenants[customer] = from;
-    names.emplace(from, to);
+std::optional<config::Problem> Catalog::check_names(const Plan& plan) const {
+  const config::TenantNames& names = *plan.names;
+  const bool has_news = !plan.new_names.empty();
+  if (auto problem = has_news ? names.check() : std::nullopt) return problem;
+  if (auto problem = has_news || plan.changes_site ? names.check(plan.site->shared) : std::nullopt)
+    return problem->under("site.shared");
+  for (const Change& change : plan.changes) {
+    if (const auto problem = names.check(change.record->config)) return change.locate(*problem);
   }
-  for (Change& change : plan.changes) {
-    if (change.before != nullptr || renamings.empty()) continue;
-    change.record = std::make_shared<CustomerRecord>(*change.record);
-    config::Customer& customer = change.record->config;
-    if (const auto own = tenants.find(customer.name); own != tenants.end()) customer.tenant = own->second;
-    for (config::SharedTarget& shared : customer.vpn.shared_targets) {
-      for (const auto& [from, to] : names) {
-        if (config::names_customer(shared.with, to)) shared.with.push_back(from);
-      }
-    }
+  if (!has_news) return std::nullopt;
+  const std::set<const Customer*> edited = plan.edited();
+  for (const auto& [name, id] : cell_.ids) {
+    const Customer& customer = cell_.customers.at(id);
+    if (const auto problem = edited.contains(&customer) ? std::nullopt : names.check(customer.config()))
+      return config::Problem{"", to_string(problem->under(name))};
   }
-  return plan;
+  return std::nullopt;
 }
 
 // Nobody can edit what a rollback or a restore brings back, so there the new customer is given another label.
@@ -99,20 +91,6 @@ std::vector<std::string> Catalog::revoke_tokens(const Edit& edit, const Plan& pl
   for (const CustomerId id : revoke_tokens_(vacated, edit.dry_run))
     names.push_back(cell_.customers.at(id).name());
   return names;
-}
-
-// What a tenant's deleted customers have given up follows its name, unless that is still in use, as when a
-// merger is undone.
-void Catalog::rename_holds(const std::vector<Renaming>& renamings) {
-  if (renamings.empty()) return;
-  std::map<std::string, std::string> ended;
-  for (const auto& [customer, from, to] : renamings) {
-    vacated_.rename(customer, from, to);
-    ended.emplace(from, to);
-  }
-  for (const auto& [name, id] : cell_.ids) ended.erase(cell_.customers.at(id).config().tenant_or_name());
-  vacated_.rename(ended);
-  vacated_.review_heirs();
 }
 
 }  // namespace perch::controller

@@ -17,6 +17,7 @@ bool overlaps(const Edit& edit, const RevisionRecord& revision) {
   if (edit.document->backup && !edit.is_rollback) return true;
   Extent named{{edit.deletions.begin(), edit.deletions.end()}, edit.document->site || edit.deletes_site};
   for (const config::Customer& customer : edit.document->customers) named.customers.insert(customer.name);
+  for (const auto& [tenant, name] : edit.names) named.tenants.insert(tenant);
   return named.meets(revision) || (edit.prunes && !Extent::of(revision).customers.empty());
 }
 
@@ -80,7 +81,8 @@ std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revisio
   const std::optional<config::Site> former_site = all.site;
   Precedent precedent{!all.has_site ? cell_.site.get() : former_site ? &*former_site : nullptr};
   std::set<std::string> on_trial;
-  for (const auto& [name, record] : all.customers) precedent.customers[*on_trial.insert(name).first] = nullptr;
+  for (const auto& [name, record] : all.customers)
+    precedent.customers[*on_trial.insert(name).first] = nullptr;
   if (plan.changes_site) all.site = plan.site ? std::optional(*plan.site) : std::nullopt;
   all.has_site |= plan.changes_site;
   for (const Customer* deleted : plan.deletions) {
@@ -91,6 +93,10 @@ std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revisio
   }
   Edit back = edit_that_brings_back(std::move(all));
   back.replaces = true;
+  for (const NewName& name : plan.new_names) back.names[name.tenant] = name.to;
+  for (const Revision trial : trials) {
+    for (const NewName& name : history_.find(trial)->new_names) back.names[name.tenant] = name.from;
+  }
   for (const config::Customer& customer : back.document->customers) {
     if (on_trial.contains(customer.name)) precedent.customers[customer.name] = &customer;
   }

@@ -40,6 +40,7 @@ struct Retrospect {
   std::vector<std::string> names;
   std::map<std::string, std::shared_ptr<const CustomerRecord>> after;  // of those that no later undo has
   std::shared_ptr<const config::Site> present_site;
+  Changes::Pair<config::TenantNames> tenant_names;
 
   std::optional<Changes> operator()() {
     auto before = decode<UndoRecord>(*own);
@@ -53,7 +54,7 @@ struct Retrospect {
         if (before->customers.contains(name) && !after.contains(name)) after[name] = shared(record);
       }
     }
-    Changes changes;
+    Changes changes{.names = tenant_names};
     if (before->has_site) changes.site = {shared(before->site), site.value_or(present_site)};
     for (const std::string& name : names)
       changes.customers.push_back({shared(before->customers[name]), after[name]});
@@ -66,17 +67,20 @@ struct Retrospect {
 Extent Extent::of(const RevisionRecord& record) {
   Extent extent{.has_site = changes_site(record)};
   for_each_name(record, [&](const std::string& name) { extent.customers.insert(name); });
+  for (const NewName& name : record.new_names) extent.tenants.insert(name.tenant);
   return extent;
 }
 
 bool Extent::meets(const RevisionRecord& record) const {
   bool is_met = has_site && changes_site(record);
   for_each_name(record, [&](const std::string& name) { is_met = is_met || customers.contains(name); });
-  return is_met;
+  return is_met || std::ranges::any_of(record.new_names,
+                                       [&](const NewName& name) { return tenants.contains(name.tenant); });
 }
 
 bool Extent::covers(const Extent& other) const {
-  return (has_site || !other.has_site) && std::ranges::includes(customers, other.customers);
+  return (has_site || !other.has_site) && std::ranges::includes(customers, other.customers) &&
+         std::ranges::includes(tenants, other.tenants);
 }
 
 History::History(Cell& cell, const Stored& stored)
@@ -187,6 +191,7 @@ void History::resume_trial(const RevisionRecord& trial, Duration left) {
 void History::join_restore_to_backup(Revision restore) {
   RevisionRecord& restored = revisions_.at(restore);
   std::vector<std::string> names = std::exchange(restored.created, {});
+  restored.new_names.clear();
   if (undos_.contains(restore)) erase_undo(restore);
   if (undos_.contains(std::prev(revisions_.find(restore))->first)) {
     restored.site = "unchanged";
@@ -274,18 +279,22 @@ const RevisionRecord* History::with_request_id(const Signature& signature) const
   return nullptr;
 }
 
-// While the customer was deleted, its holds followed the renamings of its tenant's other customers.
-bool History::was_renamed(const Renaming& whole, bool exists) const {
-  std::set<std::string> names{whole.to};
-  for (auto each = revisions_.rbegin(); each != revisions_.rend() && !names.contains(whole.from); ++each) {
-    const RevisionRecord& record = each->second;
-    for (const Renaming& step : record.renamings) {
-      if ((!exists || step.customer == whole.customer) && names.contains(step.to)) names.insert(step.from);
+bool History::has_merged(const Renaming& whole) const {
+  std::set<std::string> tenants{whole.to};
+  for (auto each = revisions_.rbegin(); each != revisions_.rend(); ++each) {
+    for (const Renaming& step : each->second.renamings) {
+      if (step.customer == whole.customer && tenants.contains(step.to)) tenants.insert(step.from);
     }
-    if (std::ranges::count(record.created, whole.customer) != 0) exists = false;
-    if (std::ranges::count(record.deleted, whole.customer) != 0) exists = true;
   }
-  return names.contains(whole.from);
+  return tenants.contains(whole.from);
+}
+
+config::TenantNames::Table History::names_at(Revision revision) const {
+  config::TenantNames::Table names;
+  for (auto later = revisions_.upper_bound(revision); later != revisions_.end(); ++later) {
+    for (const NewName& name : later->second.new_names) names.try_emplace(name.tenant, name.from);
+  }
+  return names;
 }
 
 std::map<std::string, Revision> History::deleted_after(Revision revision) const {
@@ -357,6 +366,11 @@ Result<UndoRecord> History::undo_to(Revision revision, const std::optional<Exten
 std::function<std::optional<Changes>()> History::changes_in(const RevisionRecord& record) const {
   if (!can_undo(record.revision)) return [] { return std::nullopt; };
   Retrospect retrospect{.own = undos_.at(record.revision), .present_site = cell_.site};
+  const auto after =
+      std::make_shared<config::TenantNames>(cell_.tenant_names->with(names_at(record.revision)));
+  retrospect.tenant_names = {
+      std::make_shared<config::TenantNames>(after->with(names_at(Revision{raw(record.revision) - 1}))),
+      after};
   std::set<std::string> untouched;
   for_each_name(record, [&](const std::string& name) {
     if (untouched.insert(name).second) retrospect.names.push_back(name);

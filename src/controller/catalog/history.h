@@ -17,12 +17,14 @@ struct Changes {
 
   Pair<config::Site> site;
   std::vector<Pair<CustomerRecord>> customers;
+  Pair<config::TenantNames> names;  // of all tenants; neither is null
 };
 
-// Some customers by name, and perhaps the site's own config.
+// Some customers by name, perhaps the site's own config, and what some tenants are called.
 struct Extent {
   std::set<std::string> customers;
   bool has_site = false;
+  std::set<std::string> tenants;  // by first name
 
   static Extent of(const RevisionRecord& record);  // all that it has changed
   [[nodiscard]] bool meets(const RevisionRecord& record) const;
@@ -65,8 +67,11 @@ class History {
   // That revision, if an earlier try of the very same request made it.
   [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
 
-  // Whether a customer's tenant has come from the one name to the other by renamings alone.
-  [[nodiscard]] bool was_renamed(const Renaming& whole, bool exists) const;
+  // Whether a customer has come from the one tenant to the other in place.
+  [[nodiscard]] bool has_merged(const Renaming& whole) const;
+
+  // What the tenants that have been renamed since `revision` were called then.
+  [[nodiscard]] config::TenantNames::Table names_at(Revision revision) const;
 
   // It may lack deletions up to revision deletions_since().
   [[nodiscard]] std::map<std::string, Revision> deleted_after(Revision revision) const;

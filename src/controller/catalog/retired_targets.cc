@@ -68,28 +68,6 @@ void RetiredTargets::add(CustomerId id, const std::string& customer,
   records_.erase(oldest);
 }
 
-void RetiredTargets::rename(const std::string& customer, const std::string& from, const std::string& to) {
-  for (const auto& [key, record] : records_) {
-    if (record.customer == customer) rename(key, {{from, to}});
-  }
-}
-
-void RetiredTargets::rename(const std::map<std::string, std::string>& tenants) {
-  for (const auto& [key, record] : records_) rename(key, tenants);
-}
-
-void RetiredTargets::rename(CustomerId key, const std::map<std::string, std::string>& tenants) {
-  VacatedRecord& record = records_.at(key);
-  bool has_changed = false;
-  for (config::Tenure& tenure : record.retired_targets) {
-    const auto renamed = tenants.find(tenure.tenant);
-    if (renamed == tenants.end()) continue;
-    tenure.tenant = renamed->second;
-    has_changed = true;
-  }
-  if (has_changed) ledger_.put(keys::vacated(key), record);
-}
-
 std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit> edits,
                                                     const config::Site* site) const {
   const auto uses = new_external_uses(edits, shows_all_vpns(site));

@@ -26,16 +26,12 @@ class RetiredTargets {
   static config::Hold for_backup(CustomerId key, const VacatedRecord& record);
 
   void add(CustomerId id, const std::string& customer, const std::vector<config::Tenure>& tenures);
-  void rename(const std::string& customer, const std::string& from, const std::string& to);
-  void rename(const std::map<std::string, std::string>& tenants);
 
   // Only the former user's tenant, and those that it had named, may take one.
   [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
                                                     const config::Site* site) const;
 
  private:
-  void rename(CustomerId key, const std::map<std::string, std::string>& tenants);
-
   Ledger& ledger_;
   std::map<CustomerId, VacatedRecord> records_;
 };

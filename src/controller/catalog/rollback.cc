@@ -10,8 +10,8 @@ std::optional<Vni> vni_of_session(const config::Customer& customer, const config
   return subnet ? std::optional(subnet->circuit->vni) : std::nullopt;
 }
 
-// A disable follows the circuit's name too. An enable stays with the VNI: the operator has vouched for whoever
-// is behind that one, and for no other.
+// A disable follows the circuit's name too. An enable stays with the VNI: the operator has vouched for
+// whoever is behind that one, and for no other.
 void keep_switch(const Switched& switched, const config::Customer& present, config::Customer& former) {
   if (present.identity != former.identity) return;  // another customer of that name, as after a sale
   if (!switched.peer) {
@@ -133,6 +133,9 @@ Result<Edit> rollback_to(const Cell& cell, const History& history, Revision revi
     for (const Switched& switched : trial->second.switched) keep_switch(switched, cell, *undo);
   }
   Edit edit = edit_that_brings_back(*std::move(undo));
+  edit.names = history.names_at(revision);
+  std::erase_if(edit.names,
+                [&](const auto& name) { return extent && !extent->tenants.contains(name.first); });
   edit.is_partial = extent.has_value();
   edit.only_ends_trials = undone.size() == 1 && trials.size() == 1;
   // A trial and the latest revision can always be undone, even if they replaced one customer by another.

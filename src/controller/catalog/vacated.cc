@@ -55,18 +55,6 @@ void hold(VacatedRecord& record, const config::Customer& customer,
   add_missing(tenure.internet_targets, internet.internet_targets);
 }
 
-// Returns whether it names that tenant.
-bool rename_in(VacatedRecord& record, const std::string& from, const std::string& to) {
-  bool is_named = record.tenant_or_name() == from;
-  if (is_named) record.tenant = to;
-  for (config::Tenure& tenure : record.tenures) {
-    if (tenure.tenant != from) continue;
-    tenure.tenant = to;
-    is_named = true;
-  }
-  return is_named;
-}
-
 // Returns whether it had any.
 bool free_public_prefixes(VacatedRecord& record) {
   bool had_any = false;
@@ -179,32 +167,6 @@ void Vacated::note(const Customer& customer, const config::Customer* next, const
     term->for_each_term([&](const Members& members) { members.for_each_io_node(add_gate); });
   add_to_indexes(customer.id);
   cell_.ledger.put(keys::vacated(customer.id), record);
-}
-
-void Vacated::rename(const std::string& customer, const std::string& from, const std::string& to) {
-  for (const auto& [id, record] : find(by_name_, customer)) {
-    if (rename_in(records_.at(id), from, to)) cell_.ledger.put(keys::vacated(id), *record);
-  }
-  retired_targets_.rename(customer, from, to);
-}
-
-void Vacated::rename(const std::map<std::string, std::string>& tenants) {
-  for (auto* records : {&records_, &retired_}) {
-    for (auto& [id, record] : *records) {
-      const auto tenant = tenants.find(record.tenant_or_name());
-      if (record.address && tenant != tenants.end() && rename_in(record, tenant->first, tenant->second))
-        cell_.ledger.put(keys::vacated(id), record);
-    }
-  }
-  retired_targets_.rename(tenants);
-}
-
-std::optional<std::string> Vacated::tenant_of_deleted(const config::Customer& customer) const {
-  const auto holders = labels_.find({customer.identity.address, customer.identity.label});
-  if (holders == labels_.end()) return std::nullopt;
-  const CustomerId last = *holders->second.rbegin();
-  const VacatedRecord& record = (retired_.contains(last) ? retired_ : records_).at(last);
-  return record.customer == customer.name ? std::optional(record.tenant_or_name()) : std::nullopt;
 }
 
 void Vacated::store(CustomerId id, const LastCountsRecord& counts) {

@@ -36,13 +36,6 @@ class Vacated {
   void note(const Customer& customer, const config::Customer* next, const config::Site* next_site,
             Revision revision);
 
-  // A tenant has a new name: in what one customer has given up, or in what all deleted ones have.
-  void rename(const std::string& customer, const std::string& from, const std::string& to);
-  void rename(const std::map<std::string, std::string>& tenants);
-
-  // Of the deleted customer that had its name, address and label.
-  [[nodiscard]] std::optional<std::string> tenant_of_deleted(const config::Customer& customer) const;
-
   // With a deleted customer's record, which outlives them; see last_counts.h.
   void store(CustomerId id, const LastCountsRecord& counts);
 

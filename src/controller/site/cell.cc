@@ -50,6 +50,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       totals(stored.totals),
       site(stored.catalog.site ? std::make_shared<config::Site>(*stored.catalog.site) : nullptr),
       site_revision(stored.catalog.site_revision),
+      tenant_names(std::make_shared<config::TenantNames>(stored.catalog.tenant_names)),
       committed{stored.catalog.revision, site},
       era(stored.era) {
   switches.set_site(site.get());

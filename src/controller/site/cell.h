@@ -7,6 +7,7 @@
 // leadership. What makes that safe is that nodes are told only `committed` and `Customer::committed`, and
 // that API clients are answered, and events logged, only behind the ledger.
 
+#include "config/tenant_names.h"
 #include "controller/site/bypasses.h"
 #include "controller/site/incidents.h"
 #include "controller/site/switches.h"
@@ -73,6 +74,7 @@ struct Cell {
 
   std::shared_ptr<const config::Site> site;
   Revision site_revision{};
+  std::shared_ptr<const config::TenantNames> tenant_names;  // never null
   std::map<CustomerId, Customer> customers;
   std::map<std::string, CustomerId> ids;  // of those that are not deleted, and are no borders
   std::map<std::string, CustomerId> border_ids;

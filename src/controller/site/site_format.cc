@@ -19,6 +19,7 @@ Formats common(Formats a, Formats b) { return {std::max(a.oldest, b.oldest), std
 
 Format format_of_config(const Cell& cell) {
   Format format = cell.site ? format_needed(*cell.site) : kFormats.oldest;
+  if (!cell.tenant_names->empty()) format = std::max(format, kIdentityFormat);
   for (const auto& [id, customer] : cell.customers) format = std::max(format, customer.format);
   return format;
 }

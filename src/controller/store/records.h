@@ -37,6 +37,11 @@ struct CatalogRecord {
   CustomerId last_id{};
   std::optional<config::Site> site;
   Revision site_revision{};
+  std::map<std::string, std::string> tenant_names;  // see config/tenant_names.h
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &tenant_names ? kIdentityFormat : Format{};
+  }
 };
 
 struct CustomerRecord {
@@ -214,13 +219,22 @@ struct Signature {
   bool operator==(const Signature&) const = default;
 };
 
-// A customer's tenant has got another name, and is the same party.
+// A customer has passed to another tenant in place: by a merger, or by a renaming of release 0.3.0.
 struct Renaming {
   std::string customer;
   std::string from;
   std::string to;
 
   bool operator==(const Renaming&) const = default;
+};
+
+// What a tenant was called before a revision, and after it.
+struct NewName {
+  std::string tenant;  // its first name
+  std::string from;
+  std::string to;
+
+  bool operator==(const NewName&) const = default;
 };
 
 struct RevisionRecord {
@@ -235,6 +249,7 @@ struct RevisionRecord {
   std::vector<Renaming> renamings;
   std::vector<std::string> lost_tokens;  // the customers whose tokens it has revoked
   bool keeps_tokens = false;             // and so does the rollback that ends its trial
+  std::vector<NewName> new_names;
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &renamings ? kTenantFormat : Format{};
