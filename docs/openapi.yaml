@@ -103,6 +103,7 @@ paths:
         - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
         - &keep_tokens {name: keep_tokens, in: query, schema: *flag, description: Even those of a customer that is left with none of its circuits}
         - &compared {name: compared, in: query, schema: *text, description: "No other site has any public prefix that this gives out: the `reservation` of the refusal, or `true`"}
+        - &first_names {name: first_names, in: query, schema: *text, description: "PRESENT:FIRST,... for tenants that other sites know by these names"}
         - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
         - {name: prune, in: query, schema: *flag, description: Also delete the customers that the document lacks}
       requestBody:
@@ -178,9 +179,9 @@ paths:
     post:
       summary: Gives a tenant another name, in its customers and their partners, which all stay the same customers
       description: >
-        404 if no customer has or names that tenant.
+        404 if no customer has or names that tenant. If the new name is another tenant's, the two merge.
       x-role: provisioner
-      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, *first_names]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [to], properties: {to: *text}}}}
@@ -752,6 +753,7 @@ components:
         created: &customers {oneOf: [*names, *count], description: "Names, but in a list of revisions only how many"}
         changed: *customers
         deleted: *customers
+        renamed: {type: array, items: {type: object, required: [from, to], properties: {from: *text, to: *text}}, description: The tenants that it has given another name}
         lost_tokens: {type: array, items: *text, description: The customers whose tokens it has revoked}
         unchanged: *count
         confirmation: {enum: [awaited, confirmed, rolled_back]}
@@ -816,6 +818,8 @@ components:
           type: array
           items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
         has_tenants: {type: boolean, description: "Absent from a site of format 4, whose routes name no tenant"}
+        tenant_names: {type: object, additionalProperties: *text, description: "What renamed tenants are called, by their first names. The other keys have first names"}
+        tenants_named: {type: array, items: *text, description: "Every name and pattern in a `tenant`, a `with` or a `tenants`"}
         held_numbering: *numbering
         reserved: {type: array, description: Public prefixes that clients are comparing with the other sites', items: {type: object, properties: {name: *text, tenant: *text, public_prefixes: *names}}}
         held:

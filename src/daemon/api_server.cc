@@ -295,6 +295,8 @@ Response ApiServer::render_in_turn(size_t client, Response response) {
     return controller::refused("this token has too many requests waiting");
   const absl::Cleanup release = [&] { rendering_.release(client); };
   response.body = std::exchange(response.render, nullptr)();
+  // Only the making of a backup can show that it is too large.
+  if (response.body.starts_with(R"({"error":)")) response.status = 409;
   return response;
 }
 

@@ -202,6 +202,58 @@ TEST_F(Holds, NorIsATargetThatHasPassedToAStrangerShownToOtherPesLater) {
   expect_held(call("POST", "/v1/apply", {{"site", site}}), "1:7 was customer bank's");
 }
 
+TEST_F(Holds, NorDoesAVpnThatOnlyImportsFromOtherPesGetIt) {
+  accept(apply({external(in_vpn("bank", "1:7")), in_vpn("shop", "1:8")}));
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(130s);
+  accept(apply({in_vpn("florist", "1:7")}));
+  Json site = get("/v1/config")["site"];
+  site["borders"]["peers"] = Json::parse(R"([{"address": "100.64.0.9"}])");
+  expect_held(call("POST", "/v1/apply?compared=true", {{"site", site}}), "1:7 was customer bank's");
+  accept(
+      call("POST", "/v1/apply?compared=true", {{"site", site}, {"customers", {in_vpn("florist", "1:9")}}}));
+  expect_held(apply({in_vpn("shop", "1:7")}), "1:7 was customer bank's");
+  accept(apply({in_vpn("bank", "1:7")}));
+}
+
+TEST_F(Holds, ABuyerWithPartnersWaitsForTheSellersAddress) {
+  const auto office = [](const char* tenant) {
+    Json customer = of_tenant(tenant, in_vpn("office", "1:7"));
+    customer["vpn"]["shared_targets"] = {{{"target", "1:7"}, {"with", {"*"}}}};
+    customer["vpn"]["extranet_targets"] = {"1:7"};
+    customer["identity"]["address"] = "100.64.128.9";
+    return customer;
+  };
+  accept(apply({office("bank")}));
+  accept(apply({office("florist")}));
+  run_for(110s);
+  EXPECT_EQ(customer("office")["owner"], nullptr) << "the bank's partners still admit that address";
+  run_for(20s);
+  EXPECT_NE(customer("office")["owner"], nullptr);
+}
+
+TEST_F(Holds, ABackupKeepsThemHoweverMany) {
+  std::vector<Json> customers;
+  for (int number = 0; number < 40; ++number) {
+    Json& customer = customers.emplace_back(in_vpn(fmt::format("former-{}", number), "1:7"));
+    customer["vpn"] = Json::object();
+    Names partners;
+    for (int partner = 0; partner < 8; ++partner) partners.push_back(fmt::format("{:p<60}", partner));
+    for (int place = 0; place < 16; ++place) {
+      const std::string target = fmt::format("2:{}", number * 16 + place);
+      customer["vpn"]["export_targets"].push_back(target);
+      customer["vpn"]["shared_targets"].push_back({{"target", target}, {"with", partners}});
+    }
+  }
+  accept(apply(customers));
+  accept(call("POST", "/v1/apply?prune=true", {{"customers", {plain("stays")}}}));
+  run_for(130s);
+  const Json backup = get("/v1/backup");
+  set_etcd_back_to({});
+  accept(call("POST", "/v1/restore", backup));
+  expect_held(apply({external(in_vpn("florist", "2:0"))}), "2:0 was customer former-0's");
+}
+
 TEST_F(Holds, ABackupKeepsThem) {
   accept(apply({online("bank")}));
   accept(apply({plain("bank")}));

@@ -84,9 +84,9 @@ class WholeConfig : public testing::Test, protected TestSite {
 
 // ---- Ways back
 
-using WayBack = WholeConfig;
+using GoingBack = WholeConfig;
 
-TEST_F(WayBack, OfOneCustomerGivesNoPrefixToTwoPartners) {
+TEST_F(GoingBack, OfOneCustomerGivesNoPrefixToTwoPartners) {
   const Json first = accept(
       store({{"site", site_where_south_has({"10.12.0.0/16"})}, {"customers", {service({norths, souths})}}}));
   const Json second = accept(apply({service({souths})}));
@@ -96,14 +96,14 @@ TEST_F(WayBack, OfOneCustomerGivesNoPrefixToTwoPartners) {
   accept(roll_back({{"to", first}}));
 }
 
-TEST_F(WayBack, OfTheSiteAloneGivesNoPrefixToTwoPartners) {
+TEST_F(GoingBack, OfTheSiteAloneGivesNoPrefixToTwoPartners) {
   accept(store({{"site", site_where_south_has({"10.13.0.0/16"})}, {"customers", {service({souths})}}}));
   const Json second = accept(store({{"site", site_where_south_has({"10.12.0.0/16"})}}));
   accept(apply({service({norths, souths})}));
   EXPECT_THAT(roll_back({{"only", second}}).message(), HasSubstr("lets both north and south announce"));
 }
 
-TEST_F(WayBack, OfATrialKeepsItsPrefixFromAnotherPartner) {
+TEST_F(GoingBack, OfATrialKeepsItsPrefixFromAnotherPartner) {
   accept(
       store({{"site", site_where_south_has({"10.12.0.0/16"})}, {"customers", {service({norths, souths})}}}));
   try_out(service({souths}));
@@ -112,7 +112,7 @@ TEST_F(WayBack, OfATrialKeepsItsPrefixFromAnotherPartner) {
   accept(store({{"site", site_where_south_has({"10.14.0.0/16"})}}));
 }
 
-TEST_F(WayBack, BringsNoNeighbourIntoTheSitesAs) {
+TEST_F(GoingBack, BringsNoNeighbourIntoTheSitesAs) {
   Json acme = customer_config("acme", 1000);
   Json site = site_config();
   site["asn"] = acme["neighbours"][0]["asn"];
@@ -123,7 +123,7 @@ TEST_F(WayBack, BringsNoNeighbourIntoTheSitesAs) {
   EXPECT_THAT(roll_back({{"customer", "acme"}}).message(), HasSubstr("is the site's own AS"));
 }
 
-TEST_F(WayBack, MayLeadToAProblemThatWasStoredButToNoMore) {
+TEST_F(GoingBack, MayLeadToAProblemThatWasStoredButToNoMore) {
   const Json open{{"match", {{"prefix_list", "shared/souths"}}}};
   accept(store({{"site", site_where_south_has({"10.12.0.0/16"})}, {"customers", {service({souths})}}}));
   Json backup = get("/v1/backup");
@@ -145,7 +145,7 @@ TEST_F(WayBack, MayLeadToAProblemThatWasStoredButToNoMore) {
   accept(roll_back({{"only", closed}}));
 }
 
-TEST_F(WayBack, ToALaterFormatDoesNotWaitForAController) {
+TEST_F(GoingBack, ToALaterFormatDoesNotWaitForAController) {
   const Json aggregating = customer_config("acme", 1000, {{"aggregates", {"10.64.0.0/16"}}});
   accept(apply({aggregating}));
   const Json backup = get("/v1/backup");
@@ -430,9 +430,9 @@ class RandomEdits : public WholeConfig, public testing::WithParamInterface<uint6
                         std::ranges::count(identities["tenant_names"], Json(to)) != 0;
     const auto before = stored_config();
     const Answer answer = rename(any_tenant(), to, any_query());
-    // A trial may have lapsed in between.
+    // No trial may have lapsed before or after it.
     if (merges || answer.status != 200 || answer.body["revision"] != revision + 1) return;
-    if (get("/v1/history")["revision"] == revision + 1) EXPECT_TRUE(stored_config() == before);
+    EXPECT_TRUE(stored_config() == before || get("/v1/history")["revision"] != revision + 1);
   }
 
   Random random{GetParam()};

@@ -14,9 +14,13 @@ namespace {
 
 using Records = std::map<std::string, std::string>;  // values, by their keys in etcd
 
-// Of text: within the weight that a document may have beyond a site's.
+// Of text: within the weight that a document may have beyond a site's. Only what is essential may take more.
 constexpr size_t kMaxRecordsBytes = 14 << 20;
 constexpr size_t kFramingBytes = 512;  // of the two keys in the document, the checksum and the digest
+
+// With no more than this beside its customers and `kMaxRecordsBytes`, even the largest site's backup can be
+// read.
+constexpr size_t kSafeHeadBytes = 256 << 10;
 
 constexpr char kConfigDigest[] = "config-sha256";  // among the records, but never in etcd
 
@@ -35,45 +39,41 @@ Records precautions(const Stored& stored) {
   return records;
 }
 
-// The most needed first. A backup that is short of room leaves out a group and all after it.
-std::vector<Records> record_groups(const Stored& stored) {
-  Records tokens;
-  for (const auto& [hash, token] : stored.tokens) {
-    if (!token.revoked) tokens[keys::token(hash)] = encode(token);
-  }
-  Records audit;
-  for (const auto& [sequence, record] : stored.audit) audit[keys::audit(sequence)] = encode(record);
-  Records history;
-  for (const auto& [revision, record] : stored.revisions) history[keys::revision(revision)] = encode(record);
-  for (const auto& [revision, names] : stored.deleted) history[keys::deleted(revision)] = encode(names);
-  if (stored.deletions_since) history[keys::kDeletionsSince] = encode(*stored.deletions_since);
-  if (!stored.revisions.empty() && stored.revisions.rbegin()->second.trial == Trial::open)
-    history[keys::kTrial] = encode(std::max(stored.trial_left_ms, 1u));
-  if (!stored.trials.open.empty()) history[keys::kTrials] = encode(stored.trials);
-
-  Records names;
+Records essentials(const Stored& stored) {
+  Records records = precautions(stored);
   if (!stored.catalog.tenant_names.empty())
-    names[keys::kCatalog] = encode(CatalogRecord{.tenant_names = stored.catalog.tenant_names});
-
-  std::vector<Records> groups{std::move(names), std::move(tokens), precautions(stored), std::move(audit),
-                              std::move(history)};
-  for (const bool is_on_trial : {true, false}) {
-    for (auto undo = stored.undos.rbegin(); undo != stored.undos.rend(); ++undo) {
-      if (stored.trials.open.contains(undo->first) == is_on_trial)
-        groups.push_back({{keys::undo(undo->first), undo->second}});
-    }
+    records[keys::kCatalog] = encode(CatalogRecord{.tenant_names = stored.catalog.tenant_names});
+  for (const auto& [hash, token] : stored.tokens) {
+    if (!token.revoked) records[keys::token(hash)] = encode(token);
   }
-  return groups;
+  for (const auto& [sequence, record] : stored.audit) records[keys::audit(sequence)] = encode(record);
+  for (const auto& [revision, names] : stored.deleted) records[keys::deleted(revision)] = encode(names);
+  if (stored.deletions_since) records[keys::kDeletionsSince] = encode(*stored.deletions_since);
+  if (!stored.revisions.empty() && stored.revisions.rbegin()->second.trial == Trial::open)
+    records[keys::kTrial] = encode(std::max(stored.trial_left_ms, 1u));
+  if (!stored.trials.open.empty()) records[keys::kTrials] = encode(stored.trials);
+  for (const auto& [revision, record] : stored.revisions) {
+    records[keys::revision(revision)] = encode(record);
+    if (const auto undo = stored.undos.find(revision);
+        record.trial == Trial::open && undo != stored.undos.end())
+      records[keys::undo(revision)] = undo->second;
+  }
+  return records;
 }
 
+// With as many of the latest undos as fit.
 std::string records_text(const Stored& stored, const std::string& digest, size_t max_bytes) {
-  Records records{{kConfigDigest, digest}};
-  size_t bytes = 0;
-  for (Records& group : record_groups(stored)) {
-    bytes += (save(group).size() / 3 + 1) * 4;  // in Base64
+  const auto in_base64 = [](const Records& records) { return (save(records).size() / 3 + 1) * 4; };
+  Records records = essentials(stored);
+  size_t bytes = in_base64(records);
+  for (auto undo = stored.undos.rbegin(); undo != stored.undos.rend(); ++undo) {
+    if (records.contains(keys::undo(undo->first))) continue;
+    Records more{{keys::undo(undo->first), undo->second}};
+    bytes += in_base64(more);
     if (bytes > max_bytes) break;
-    records.merge(group);
+    records.merge(more);
   }
+  records[kConfigDigest] = digest;
   return absl::Base64Escape(std::string(text_of(save(records))));
 }
 
@@ -132,7 +132,7 @@ std::string redacted_text(const config::Document& head, const std::vector<Shared
               }));
 }
 
-std::string backup_text(const Stored& stored) {
+Result<std::string> backup_text(const Stored& stored) {
   std::vector<SharedCustomer> customers;
   for (const auto& [id, record] : stored.customers) {
     if (!config::is_border_name(record.config.name))
@@ -143,17 +143,22 @@ std::string backup_text(const Stored& stored) {
   return backup_text(stored, customers);
 }
 
-std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers) {
+Result<std::string> backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers) {
   config::Document head{.based_on = raw(rest.catalog.revision), .site = rest.catalog.site};
   config::Backup& backup = head.backup.emplace(describe_backup(rest, customers));
   const std::string configs = list_text(
       customers, [](const SharedCustomer& customer) { return config::to_json(customer.record->config); });
   // The backup of the largest site must still be small enough to be restored.
-  const size_t used = join(head, "").size() + configs.size() + kFramingBytes;
+  const size_t head_bytes = join(head, "").size();
+  const size_t used = head_bytes + configs.size() + kFramingBytes;
   const size_t room = config::kMaxDocumentSize.bytes - std::min(used, config::kMaxDocumentSize.bytes);
   backup.records = records_text(rest, digest_of(head.site, configs), std::min(room, kMaxRecordsBytes));
   backup.records_sha256 = security::hash_token(backup.records);
-  return join(head, configs);
+  std::string text = join(head, configs);
+  if (head_bytes <= kSafeHeadBytes && backup.records.size() <= std::min(room, kMaxRecordsBytes)) return text;
+  if (const auto read = config::parse_document(text); !read)
+    return fail("a backup of this site could not be restored: {}", to_string(read.error()));
+  return text;
 }
 
 std::string config_digest(const config::Document& backup, const std::string& text) {

@@ -17,10 +17,12 @@ struct SharedCustomer {
 std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers,
                           const config::TenantNames& names);
 
-std::string backup_text(const Stored& stored);
+// It has all that the site needs, or fails as too large to be restored. Only the config that old revisions
+// replaced is left out for want of room.
+Result<std::string> backup_text(const Stored& stored);
 
 // For the leader, which cannot afford a copy of its customers. They come in the order of their names.
-std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers);
+Result<std::string> backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers);
 
 // Of the site and customers of a backup that was read from `text`. It takes as long as printing them.
 std::string config_digest(const config::Document& backup, const std::string& text);

@@ -538,7 +538,10 @@ Answer confirm(const Call& call) {
 Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
   auto render = [rest = std::make_shared<const Stored>(state_for_backup(call.leader)),
-                 customers = stored_customers(call.cell())] { return backup_text(*rest, customers); };
+                 customers = stored_customers(call.cell())] {
+    auto text = backup_text(*rest, customers);
+    return text ? *std::move(text) : conflict(text.error().message).body;
+  };
   return Response{.render = std::move(render), .summary = "with passwords", .is_bulky = true};
 }
 

@@ -56,30 +56,6 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
   return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
 }
 
-// A tenant that still shows a retired target to other PEs may give it to more of its customers, even if the
-// former user knew it by another name.
-std::optional<TargetConflict> check_retired(const RetiredTargets& retired, std::vector<CustomerEdit> takers,
-                                            const Cell& cell, const config::Site* site) {
-  if (!retired.check(takers, site)) return std::nullopt;
-  std::map<std::string, config::Customer> shown;  // by tenant: a stand-in with all such targets
-  const auto show = [&](const std::string& tenant, const config::Customer& customer) {
-    config::Vpn& vpn = shown[tenant].vpn;
-    vpn.external = true;
-    if (!customer.vpn.external && !shows_all_vpns(cell.site.get())) return;
-    for (const auto& use : config::targets_used_by(customer)) vpn.import_targets.push_back(use.target);
-  };
-  for (const auto& [name, id] : cell.ids) {
-    const config::Customer& customer = cell.customers.at(id).config();
-    show(customer.tenant_or_name(), customer);
-  }
-  for (CustomerEdit& taker : takers) {
-    const std::string& tenant = taker.after->tenant_or_name();
-    if (taker.before != nullptr) show(tenant, *taker.before);  // it may have been merged
-    if (shown.contains(tenant)) taker.before = &shown.at(tenant);
-  }
-  return retired.check(takers, site);
-}
-
 }  // namespace
 
 Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens,
@@ -392,14 +368,12 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   const bool returns = edit.document->backup.has_value();
   if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
-  // A backup or a rollback brings back what was once accepted, and that way must stay open.
-  if (shows_all_vpns(plan.site.get()) && !shows_all_vpns(cell_.site.get())) {
-    for (const auto& [customer, next] : givers_in(plan)) {
-      if (next != nullptr && !customer->config().vpn.external) takers.push_back({nullptr, next});
-    }
+  for (const auto& [customer, next] : plan.changes_site ? givers_in(plan) : std::vector<Giver>()) {
+    if (next != nullptr) takers.push_back({&customer->config(), next});
   }
+  // Targets are retired for the sake of a customer that returns, so that one is not held to it.
   if (const auto conflict =
-          returns ? std::nullopt : check_retired(vacated_.retired_targets(), takers, cell_, plan.site.get()))
+          returns ? std::nullopt : vacated_.retired_targets().check(takers, cell_, plan.site.get()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
@@ -409,6 +383,10 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{change.locate({"", free.error().message}), Rejection::Kind::not_free_yet};
     }
+    // One that comes back is held back instead.
+    const CustomerEdit configs{change.before ? &change.before->config() : nullptr, &change.record->config};
+    if (const auto free = edit.replaces && !change.before ? Ok{} : vacated_.check_address(configs); !free)
+      return Rejection{change.locate({"", free.error().message}), Rejection::Kind::conflict};
     if (!change.before && hears_no_awaited_gate(cell_) && !plan.keeps_ids) {
       return Rejection{{path_of(change.index),
                         "etcd has lost writes, so no customer can be created until an I/O node has reported "

@@ -11,17 +11,16 @@ static_assert(raw(kMaxCustomerId) < kKeyBit);
 // Each is a record in etcd. A backup that is older than so many changes is of little use.
 constexpr size_t kMostCustomers = 10'000;
 
-// The targets that the edits bring to other vendors' PEs, and for whom.
+// The targets that the edits bring closer to other vendors' PEs, and for whom.
 std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_uses(
-    std::span<const CustomerEdit> edits, bool are_all_external) {
-  const auto is_external = [&](const config::Customer* customer) {
-    return customer != nullptr && (are_all_external || customer->vpn.external);
-  };
+    std::span<const CustomerEdit> edits, const config::Site* site, const config::Site* next) {
   std::multimap<config::ExtendedCommunity, const config::Customer*> uses;
   for (const auto& [before, after] : edits) {
-    if (!is_external(after)) continue;
+    const Exposure exposure = exposure_of(*after, next);
+    if (exposure == Exposure::none) continue;
     std::vector<config::SharedTarget> earlier;
-    if (is_external(before)) earlier = config::targets_used_by(*before);
+    if (before != nullptr && exposure_of(*before, site) >= exposure)
+      earlier = config::targets_used_by(*before);
     for (const config::SharedTarget& use : config::targets_used_by(*after)) {
       if (!std::ranges::binary_search(earlier, use.target, {}, &config::SharedTarget::target))
         uses.emplace(use.target, after);
@@ -30,14 +29,35 @@ std::multimap<config::ExtendedCommunity, const config::Customer*> new_external_u
   return uses;
 }
 
+// How far each tenant's customers expose each of its targets.
+using Exposures = std::map<std::pair<std::string_view, config::ExtendedCommunity>, Exposure>;
+
+Exposures exposures_in(const Cell& cell) {
+  Exposures exposures;
+  for (const auto& [name, id] : cell.ids) {
+    const config::Customer& customer = cell.customers.at(id).config();
+    for (const config::SharedTarget& use : config::targets_used_by(customer)) {
+      Exposure& most = exposures[{customer.tenant_or_name(), use.target}];
+      most = std::max(most, exposure_of(customer, cell.site.get()));
+    }
+  }
+  return exposures;
+}
+
 }  // namespace
 
-bool shows_all_vpns(const config::Site* site) {
-  if (site == nullptr) return false;
-  const auto takes_all = [](const config::BorderPeer& peer) {
-    return peer.role == config::PeerRole::reflector && peer.vpns == config::Vpns::all;
-  };
-  return !site->reflectors.empty() || (site->borders && std::ranges::any_of(site->borders->peers, takes_all));
+Exposure exposure_of(const config::Customer& customer, const config::Site* site) {
+  if (site == nullptr) return Exposure::none;
+  if (customer.vpn.external || !site->reflectors.empty()) return Exposure::both_ways;
+  Exposure exposure = Exposure::none;
+  if (!site->borders) return exposure;
+  for (const config::BorderPeer& peer : site->borders->peers) {
+    if (peer.role == config::PeerRole::reflector && peer.vpns == config::Vpns::all)
+      return Exposure::both_ways;
+    if (peer.role == config::PeerRole::reflector || peer.role == config::PeerRole::asbr)
+      exposure = Exposure::imports;
+  }
+  return exposure;
 }
 
 bool RetiredTargets::is_key(CustomerId key) { return (raw(key) ^ kKeyBit) <= raw(kMaxCustomerId); }
@@ -68,9 +88,10 @@ void RetiredTargets::add(CustomerId id, const std::string& customer,
   records_.erase(oldest);
 }
 
-std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit> edits,
-                                                    const config::Site* site) const {
-  const auto uses = new_external_uses(edits, shows_all_vpns(site));
+std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit> edits, const Cell& present,
+                                                    const config::Site* next) const {
+  const auto uses = new_external_uses(edits, present.site.get(), next);
+  std::optional<Exposures> exposures;
   if (uses.empty()) return std::nullopt;
   for (const auto& [key, record] : records_) {
     for (const config::Tenure& tenure : record.retired_targets) {
@@ -78,6 +99,9 @@ std::optional<TargetConflict> RetiredTargets::check(std::span<const CustomerEdit
         for (auto [use, end] = uses.equal_range(former.target); use != end; ++use) {
           const std::string& tenant = use->second->tenant_or_name();
           if (tenant == tenure.tenant || config::names_customer(former.with, tenant)) continue;
+          // A tenant that still exposes the target so far may give it to more of its customers.
+          if (!exposures) exposures = exposures_in(present);
+          if ((*exposures)[{tenant, former.target}] >= exposure_of(*use->second, next)) continue;
           return {{use->second,
                    {"vpn", fmt::format(
                                "{} was customer {}'s, which a restore can bring back, and other vendors' PEs "

@@ -6,13 +6,14 @@
 
 #include "config/document.h"
 #include "controller/catalog/target_users.h"
-#include "controller/store/ledger.h"
-#include "controller/store/records.h"
+#include "controller/site/cell.h"
 
 namespace perch::controller {
 
-// Whether the site's reflectors have the routes of every VPN, and so any may have offices on other PEs.
-bool shows_all_vpns(const config::Site* site);
+// How far a VPN meets other vendors' PEs. Borders give their peers' routes to whoever imports the target, so
+// `vpn.external` only decides whether routes go the other way too.
+enum class Exposure : uint8_t { none, imports, both_ways };
+Exposure exposure_of(const config::Customer& customer, const config::Site* site);
 
 class RetiredTargets {
  public:
@@ -27,9 +28,10 @@ class RetiredTargets {
 
   void add(CustomerId id, const std::string& customer, const std::vector<config::Tenure>& tenures);
 
-  // Only the former user's tenant, and those that it had named, may take one.
-  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits,
-                                                    const config::Site* site) const;
+  // Only the former user's tenant, and those that it had named, may take one. The edits also lead from the
+  // site `present` to `next`.
+  [[nodiscard]] std::optional<TargetConflict> check(std::span<const CustomerEdit> edits, const Cell& present,
+                                                    const config::Site* next) const;
 
  private:
   Ledger& ledger_;

@@ -11,9 +11,6 @@ namespace {
 using config::kLongestHold;
 using config::kStaleRouteLifetime;
 
-// As archived. So many always fit into the room that config/size.h leaves in a backup.
-constexpr size_t kMaxHoldBytes = 256 << 10;
-
 // Each is a record in etcd. A backup that is older than so many deletions is of little use.
 constexpr size_t kMaxRetiredLabels = 10'000;
 
@@ -204,6 +201,25 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   return Ok{};
 }
 
+Result<> Vacated::check_address(const CustomerEdit& edit) const {
+  const auto has_partners = [](const config::Customer* customer) {
+    return customer != nullptr && (!customer->vpn.shared_targets.empty() || customer->vpn.extranet_targets);
+  };
+  if (!has_partners(edit.after) || has_partners(edit.before)) return Ok{};
+  const std::optional<Ipv4Address>& address = edit.after->identity.address;
+  for (const auto& [former, record] : find(by_address_, address)) {
+    // Its targets are held for just as long.
+    if (record->address != address || record->targets.empty() ||
+        record->tenant_or_name() == edit.after->tenant_or_name())
+      continue;
+    return fail(
+        "{} was customer {}'s, whose VPN takes packets from there until {} s after its sandbox has let it "
+        "go; a customer with partners must wait for that, or have another identity.address",
+        *address, record->customer, kStaleRouteLifetime.count());
+  }
+  return Ok{};
+}
+
 TargetUsers Vacated::former_users(Revision since) const {
   TargetUsers former;
   for (const auto& [id, record] : records_) {
@@ -244,6 +260,7 @@ void Vacated::review_heirs() {
     if (const auto problem = check_label(heir.config(), /*returns=*/true)) return problem->message;
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
+    if (const auto free = check_address(edits.front()); !free) return free.error().message;
     if (const auto problem = internet.check(edits.front())) return problem->message;
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
@@ -295,15 +312,6 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
     holds.push_back({raw(id), record.customer, record.address, record.label, record.targets, record.tenant,
                      record.is_retired, record.tenures});
   }
-  // If there is no room for all, the oldest customers' retired targets are left out, and then their labels.
-  std::ranges::stable_sort(holds, {}, [](const auto& hold) {
-    return !hold.retired ? 0 : hold.label ? 1 : 2;
-  });
-  size_t bytes = 0;
-  const auto overflows = [&](const config::Hold& hold) {
-    return (bytes += save(hold).size()) > kMaxHoldBytes;
-  };
-  holds.erase(std::ranges::find_if(holds, overflows), holds.end());
   return holds;
 }
 

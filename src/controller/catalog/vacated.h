@@ -44,6 +44,10 @@ class Vacated {
   // Fails if `customer` wants something that is not free yet.
   Result<> check(const config::Customer& customer, CustomerId id) const;
 
+  // Sandboxes know a PE by its address, and admit its packets for as long as its routes may live. So that
+  // goes to no stranger who could have a route to one of them, as only a customer with partners can.
+  Result<> check_address(const CustomerEdit& edit) const;
+
   // Of all that is held, or has been given up since that revision.
   [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
   [[nodiscard]] InternetHolds internet_holds() const;

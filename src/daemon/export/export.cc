@@ -29,8 +29,9 @@ Result<> export_disk(const std::filesystem::path& data_dir, const std::filesyste
   if (!stored) return stored.error();
   if (!stored->catalog.site) return fail("{} holds no site's config", data_dir.string());
 
-  if (const auto written = create_file(file, controller::backup_text(*stored) + "\n"); !written)
-    return written.error();
+  const auto text = controller::backup_text(*stored);
+  if (!text) return text.error();
+  if (const auto written = create_file(file, *text + "\n"); !written) return written.error();
   fmt::print(
       "site {} and {} customers, as of revision {} (etcd's entry {}), are in {}; it holds their passwords\n",
       stored->catalog.site->name, count_customers(*stored), raw(stored->catalog.revision),
