@@ -1,14 +1,15 @@
-# A renamed tenant is refused a target that its partner has given up
+# A renamed tenant was refused a target that its partner had given up
 
-Bug VP2. Open. Effect: status.
+Bug VP2. Fixed. Effect: status.
 
 **Found by** a record of config changes around `perch rename-tenant`.
 
-**How it shows.** A customer gives up a route target for which it had named a partner. The partner is renamed, and then asks for that target. It is refused as a stranger, though under its old name it was not.
-The refusal lasts 120 s. By reading, it lasts for good in a VPN that other PEs can see.
+**How it showed.** A customer gave up a route target for which it had named a partner. The partner was renamed, and was then refused that target as a stranger.
 
-**Cause.** A hold names the partners as they were called then. The fix of [SG6](renamed-tenant-cannot-grow.md) covers only a tenant that still has the target.
+**Cause.** A hold names the partners as they were called then.
 
-**Until it is fixed.** Give it the target before you rename it, or undo the renaming for that long.
+**Fix.** [A tenant keeps its first name](../tenants-first-names.md), which is the one that the hold has.
+
+**Cost.** See there.
 
 **Test.** `tests/interop/test_renamed_tenant.py`.

@@ -109,8 +109,7 @@ TEST(ShutdownMessage, ThatIsStoredAlreadyIsReadCopiedAndRestoredWithItsHistory) 
 
     site.set_etcd_back_to({});
     ASSERT_TRUE(site.within(20s, [&] {
-      return site.call_with_text("controller-0", "POST", "/v1/restore", backup_text(stored).value()).status ==
-             200;
+      return site.call_with_text("controller-0", "POST", "/v1/restore", *backup_text(stored)).status == 200;
     }));
     EXPECT_EQ(message(), blanked);
     EXPECT_TRUE(site.get("/v1/history/2").contains("diff"));

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
+#include "controller/catalog/partners_prefixes.h"
 #include "controller/store/records.h"
 #include "security/token.h"
 #include "test_site.h"
@@ -71,7 +73,7 @@ class WholeConfig : public testing::Test, protected TestSite {
 
   // All that nodes are sent.
   std::pair<std::optional<config::Site>, std::vector<config::Customer>> stored_config() {
-    const Stored stored = decode_state(etcd.list(keys::kState)).value();
+    const Stored stored = *decode_state(etcd.list(keys::kState));
     std::vector<config::Customer> customers;
     for (const auto& [id, record] : stored.customers) customers.push_back(record.config);
     return {stored.catalog.site, customers};
@@ -219,6 +221,17 @@ TEST_F(WholeConfig, ADeletedOrSoldCustomersTokenIsRevoked) {
     token = name;
     EXPECT_EQ(call("GET", "/v1/whoami").status, 401) << name;
   }
+}
+
+TEST_F(WholeConfig, AServiceOfAnEarlierReleaseTakesNoAddressFromTwoPartners) {
+  const KnownBug bug("KN43c", "one could draw the packets for another");
+  accept(apply({service({norths})}));
+  Json backup = get("/v1/backup");
+  backup["customers"][0]["vpn"].erase("import_policy");
+  accept(call("POST", "/v1/restore?replace=true", backup));
+  const auto [site, customers] = stored_config();
+  const auto problem = check_partners_prefixes({customers.back(), site->shared});
+  EXPECT_FALSE(problem) << problem->message;
 }
 
 // ---- Names
