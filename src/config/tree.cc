@@ -197,11 +197,13 @@ class Tree::Builder {
     return "";
   }
 
+  // A key that `source` itself has twice stays so, and is refused as in any other mapping.
   void merge(std::span<const Node> source, size_t first) {
+    const size_t end = done_.size();
     for (size_t from = 0; from < source.size(); from += 2) {
       size_t i = first;
-      while (i < done_.size() && tree_.key(done_[i]) != tree_.key(source[from])) i += 2;
-      if (i == done_.size()) done_.insert(done_.end(), {source[from], source[from + 1]});
+      while (i < end && tree_.key(done_[i]) != tree_.key(source[from])) i += 2;
+      if (i == end) done_.insert(done_.end(), {source[from], source[from + 1]});
     }
   }
 

@@ -96,6 +96,7 @@ TEST(Document, NamesTheLineAndKeyOfEachMistake) {
       {"hold_s: 9", "hold_s: -1", "hold_s", "whole number"},
       {"hold_s: 9", "send_hold_s: 90", "send_hold_s", "more than hold_s"},
       {"hold_s: 9", "asn: 65011", "asn", "given twice"},
+      {"hold_s: 9", "<<: {hold_s: 9, hold_s: 30}", "hold_s", "given twice"},
       {"{target: \"64500:9\"", "{target: \"64500:8\"", "shared_targets[0].target",
        "is not imported, exported"},
       {"with: [\"*\"]", "with: []", "shared_targets[0].with", "at least one"},

@@ -251,6 +251,19 @@ TEST_F(BorderPairs, AreInABackupAndAMoveCanBeRolledBack) {
   EXPECT_EQ(site.customer("border:2a")["id"], id);
 }
 
+TEST_F(BorderPairs, ThatWereMadeAnewSinceTheBackupRunOnThroughItsRestore) {
+  have_pairs(2);
+  add({customer("acme", {{"border_pair", 1}})});
+  const Json backup = site.get("/v1/backup");
+  have_pairs(1);
+  have_pairs(2);
+  const Json id = site.customer("border:2a")["id"];
+  site.set_etcd_back_to({});
+  site.run_for(5s);
+  ASSERT_TRUE(site.within(20s, [&] { return site.call("POST", "/v1/restore", backup).status == 200; }));
+  EXPECT_EQ(site.customer("border:2a")["id"], id);
+}
+
 TEST_F(BorderPairs, AreAskedForByTheStatusAndOutlastTheirLeader) {
   have_pairs(2);
   site.stage.routes["border:a"] = site.stage.routes["border:2b"] = 31'000'000;

@@ -340,6 +340,14 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   const Holding* at_gate = serves ? holding_at(running->second.members.gate, id) : nullptr;
   if (at_gate && at_gate->keeps_pledge) report.set_pledged_term(raw(running->second.members.epoch));
   report.set_shadow_has_all(serves && is_shadow_in_step(id));
+  if (const config::Customer& customer = holding.config.customer; config::is_border_name(customer.name)) {
+    proto::ReplicaReport::Border& border = *report.mutable_border();
+    border.set_name(customer.name);
+    border.set_address(customer.identity.address.value().value);
+    border.set_mac(std::string(text_of(customer.identity.mac.value().octets)));
+    border.set_rd(raw(customer.identity.rd.value()));
+    border.set_label(raw(customer.identity.label.value()));
+  }
   if (serves) *report.mutable_session_states() = stage_.session_states[holding.config.customer.name];
   if (serves && stage_.packets_per_s.contains(holding.config.customer.name)) {
     report.set_packets_per_s(stage_.packets_per_s.at(holding.config.customer.name));

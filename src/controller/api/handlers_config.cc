@@ -191,7 +191,7 @@ Result<WayBack, Response> way_back_for_customer(const Call& call, const std::str
   if (!is_rollback && signature.author == call.request.caller.name) {
     // A name is the whole tenant's, so a renaming cannot be undone for one customer.
     if (signature.action == "rename-tenant" && last->renamings.empty())
-      return way_back_from_revision(call.leader.catalog.history(), last->revision);
+      return way_back_from_revision(call, last->revision);
     const bool is_on_trial = last->trial == Trial::open;
     return WayBack{Revision{before},
                    Extent{.customers = {name},

@@ -119,6 +119,7 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   auto plan = plan_for(edit);
   if (!plan) return Rejection{plan.error()};
   if (auto problem = find_problem(*plan, precedents_of(edit, *plan))) return Rejection{*problem};
+  if (auto problem = check_fixed_keys(edit, *plan)) return Rejection{*problem};
   if (plan->changes_site && !edit.may_change_site)
     return Rejection{{"site", "differs from the stored one, and only an admin may change it"},
                      Rejection::Kind::forbidden};
@@ -188,7 +189,6 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
   choose_pairs(edit, plan);
-  if (auto problem = check_fixed_keys(edit, plan)) return *problem;
   // With no customers, only a border can be in the way: the one that a new one replaces.
   if (auto problem = edit.replaces || cell_.ids.empty() ? claim_in_place_of_the_present(plan)
                                                         : claim(plan.changes, *plan.site))
@@ -253,7 +253,7 @@ CustomerId Catalog::last_id_before(const config::Document& document) const {
 }
 
 std::optional<Problem> Catalog::check_fixed_keys(const Edit& edit, const Plan& plan) const {
-  if (!plan.changes_site || !cell_.site) return std::nullopt;
+  if (!plan.changes_site || !plan.site || !cell_.site) return std::nullopt;
   // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
   // could then be given.
   const char* fixed = cell_.site->number != plan.site->number       ? "site.number"
@@ -457,6 +457,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   cell_.site = plan.site;
   cell_.tenant_names = plan.names;
   if (plan.changes_site) cell_.site_revision = revision_;
+  for (const Change& change : plan.changes) last_id_ = std::max(last_id_, change.id);
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
   if (plan.changes_site) refill_templates();
@@ -501,7 +502,6 @@ void Catalog::store(Change& change) {
   claims_.add(config);
   target_users_.add(config);
   cell_.index_for(config.name)[config.name] = customer.id = change.id;
-  last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
   customer.format = format_needed(config);
   cell_.switches.set_customer(change.id, config);
@@ -516,6 +516,11 @@ void Catalog::remove(Customer& customer) {
   target_users_.remove(customer.config());
   cell_.index_for(customer.name()).erase(customer.name());
   customer.deleted = true;
+  // A restore to a blank site brings a customer back under its id, so it can be deleted a second time.
+  if (last_counts_.has(customer.id) && last_id_ < kMaxCustomerId) {
+    last_id_ = CustomerId{raw(last_id_) + 1};
+    last_counts_.set_aside(customer.id, last_id_, revision_);
+  }
   last_counts_.on_deletion(customer);
   cell_.unsettle(customer);
   cell_.switches.remove_customer(customer.id);

@@ -71,6 +71,24 @@ void keep_running_pairs(config::Site& site, const config::Document& backup, cons
   }
 }
 
+// Whether a later sandbox runs in the place of the backup's border. Its clients would lose their routes with
+// it.
+bool was_made_anew(size_t index, const config::Site& site, const config::Document& backup, const Cell& cell) {
+  const auto running = cell.reported_borders.find(index);
+  if (running == cell.reported_borders.end()) return false;
+  const auto& [id, identity] = running->second;
+  if (raw(id) <= backup.backup->last_id || identity.address != site.borders->addresses.at(index))
+    return false;
+  Claims claims;
+  for (const config::Customer& customer : backup.customers) claims.add(customer);
+  for (const auto& [place, other] : cell.reported_borders) {
+    if (place == index) continue;
+    if (other.id == id) return false;
+    claims.add({.name = config::Borders::name_at(place), .identity = other.identity});
+  }
+  return !claims.check({.name = config::Borders::name_at(index), .identity = identity}, site);
+}
+
 // The customers of a site, as far as Internet access concerns them.
 class InternetUsers {
  public:
@@ -192,8 +210,9 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
       if (record->config == before->config()) continue;
     } else if (plan.keeps_ids && !edit.document->backup->border_ids.empty()) {
       const std::vector<uint32_t>& ids = edit.document->backup->border_ids;
-      change.id = index < ids.size() ? CustomerId{ids[index]} : cell_.reported_borders.at(index).id;
-      if (index >= ids.size()) record->config.identity = cell_.reported_borders.at(index).identity;
+      const bool runs = index >= ids.size() || was_made_anew(index, *plan.site, *edit.document, cell_);
+      change.id = runs ? cell_.reported_borders.at(index).id : CustomerId{ids[index]};
+      if (runs) record->config.identity = cell_.reported_borders.at(index).identity;
     } else if (last_id < kMaxCustomerId) {
       change.id = last_id = CustomerId{raw(last_id) + 1};
     } else {

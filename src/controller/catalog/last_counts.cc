@@ -55,6 +55,12 @@ LastCounts::Entry& LastCounts::find_or_add(CustomerId id, const std::string& nam
   return entries_[id] = {name, {at_ms}};
 }
 
+void LastCounts::set_aside(CustomerId id, CustomerId spare, Revision revision) {
+  const Entry& entry = entries_[spare] = std::move(entries_.extract(id).mapped());
+  by_time_[entry.record.deleted_at_ms] = spare;
+  vacated_.keep_counts(spare, entry.name, revision, entry.record);
+}
+
 // Every reading passes the leader, and the deletion commits only if it still leads.
 void LastCounts::on_deletion(const Customer& customer) {
   if (customer.is_border() || !customer.record.term) return;

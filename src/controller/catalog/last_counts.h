@@ -16,6 +16,11 @@ class LastCounts {
  public:
   LastCounts(Cell& cell, Vacated& vacated, const Stored& stored, std::function<int64_t()> wall_clock_ms);
 
+  [[nodiscard]] bool has(CustomerId id) const { return entries_.contains(id); }
+
+  // Keeps the counts under `spare`, an id that no customer will have.
+  void set_aside(CustomerId id, CustomerId spare, Revision revision);
+
   // After Vacated::note().
   void on_deletion(const Customer& customer);
   void on_report(const proto::KeptCounts& kept);

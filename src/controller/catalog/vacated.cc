@@ -428,17 +428,21 @@ void Vacated::retire(CustomerId id, VacatedRecord record) {
   if (retired_.size() > kMaxRetiredLabels) forget_retired(retired_by_age_.begin()->second);
 }
 
-// They stay under a label that nobody can have.
 void Vacated::keep_only_counts(CustomerId id) {
-  const VacatedRecord& former = retired_.at(id);
-  VacatedRecord record{.customer = former.customer,
-                       .revision = former.revision,
+  const VacatedRecord former = retired_.at(id);
+  forget_retired(id);
+  if (!former.last_counts.empty()) keep_counts(id, former.customer, former.revision, former.last_counts);
+}
+
+// They stay under a label that nobody can have.
+void Vacated::keep_counts(CustomerId id, const std::string& customer, Revision revision,
+                          const LastCountsRecord& counts) {
+  VacatedRecord record{.customer = customer,
+                       .revision = revision,
                        .address = Ipv4Address{},
                        .label = config::Label{},
                        .is_retired = true,
-                       .last_counts = former.last_counts};
-  forget_retired(id);
-  if (record.last_counts.empty()) return;
+                       .last_counts = counts};
   cell_.ledger.put(keys::vacated(id), record);
   add(id, std::move(record));
 }

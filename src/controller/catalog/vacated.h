@@ -38,6 +38,8 @@ class Vacated {
 
   // With a deleted customer's record, which outlives them; see last_counts.h.
   void store(CustomerId id, const LastCountsRecord& counts);
+  void keep_counts(CustomerId id, const std::string& customer, Revision revision,
+                   const LastCountsRecord& counts);  // in a record of their own
 
   [[nodiscard]] const RetiredTargets& retired_targets() const { return retired_targets_; }
 
