@@ -2,6 +2,8 @@
 
 Topic: controllers. Another tenant makes a new customer, by whatever kind of edit. Only `perch rename-tenant` changes it in place, and the history remembers that it did.
 
+A renaming has since become [a translation](tenants-first-names.md), and what follows holds for a merger.
+
 **Problem.** A sandbox keeps its label, its known PEs and its table through a change, and tokens follow its id. The catalog guessed from an edit's shape whether the party had changed.
 That guess was [rebuilt three times](bugs/customer-passes-to-another-tenant.md), and still let through a sale in two applies (727 packets, 65,000 routes) and the undoing of a sale (up to 151,472 routes).
 

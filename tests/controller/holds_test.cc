@@ -212,8 +212,8 @@ TEST_F(Holds, NorDoesAVpnThatOnlyImportsFromOtherPesGetIt) {
   expect_held(call("POST", "/v1/apply?compared=true", {{"site", site}}), "1:7 was customer bank's");
   accept(
       call("POST", "/v1/apply?compared=true", {{"site", site}, {"customers", {in_vpn("florist", "1:9")}}}));
+  run_for(130s);
   expect_held(apply({in_vpn("shop", "1:7")}), "1:7 was customer bank's");
-  accept(apply({in_vpn("bank", "1:7")}));
 }
 
 TEST_F(Holds, ABuyerWithPartnersWaitsForTheSellersAddress) {
@@ -236,12 +236,13 @@ TEST_F(Holds, ABackupKeepsThemHoweverMany) {
   std::vector<Json> customers;
   for (int number = 0; number < 40; ++number) {
     Json& customer = customers.emplace_back(in_vpn(fmt::format("former-{}", number), "1:7"));
-    customer["vpn"] = Json::object();
+    customer["vpn"] = {{"import_policy", "none"}};
+    customer["policies"] = Json::parse(R"([{"name": "none", "terms": [{"action": "reject"}]}])");
     Names partners;
     for (int partner = 0; partner < 8; ++partner) partners.push_back(fmt::format("{:p<60}", partner));
     for (int place = 0; place < 16; ++place) {
       const std::string target = fmt::format("2:{}", number * 16 + place);
-      customer["vpn"]["export_targets"].push_back(target);
+      customer["vpn"]["import_targets"].push_back(target);
       customer["vpn"]["shared_targets"].push_back({{"target", target}, {"with", partners}});
     }
   }

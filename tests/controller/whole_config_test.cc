@@ -198,7 +198,8 @@ TEST_F(SwitchedOnTrial, AnEnableOpensNoOtherVni) {
 
 TEST_F(WholeConfig, ANewCustomerIsGivenNoPairOfBordersThatIsOnTrial) {
   Json site = site_config();
-  site["borders"] = Json::object();
+  site.erase("reflectors");
+  site["core"].update({{"gateways", {"100.64.0.1"}}, {"remote_subnets", {"0.0.0.0/0"}}});
   accept(store({{"site", site}, {"customers", {customer_config("acme", 1000)}}}));
   ASSERT_TRUE(settles());
   site["borders"]["pairs"] = 2;
@@ -298,7 +299,7 @@ TEST_F(NewTenantName, LeavesTheFirstOneToNoStranger) {
   accept(rename("bank", "zenith"));
   EXPECT_THAT(apply({{{"name", "bank"}}}).message(), HasSubstr("bank has been renamed; write zenith"));
   EXPECT_THAT(rename("florist", "bank").message(), HasSubstr("bank goes to no other tenant"));
-  EXPECT_THAT(apply({in_vpn("shop", "florist", "1:1")}).message(),
+  EXPECT_THAT(apply({in_vpn("head", "zenith", "1:2")}).message(),
               HasSubstr("tenant bank is now called zenith"));
   accept(apply({service({rejecting("bank"), anybodys})}));
   EXPECT_EQ(first_tenants_of_service(), Json({"zenith"}))

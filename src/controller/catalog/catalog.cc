@@ -129,7 +129,8 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (const Result<> in_order = edit.check_order ? edit.check_order(applied.record) : Ok{}; !in_order)
     return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
-  if (auto rejection = check_free(edit, *plan)) return *rejection;
+  // A disable or an enable takes nothing, even for a customer that still waits for what it has taken.
+  if (auto rejection = edit.switched ? std::nullopt : check_free(edit, *plan)) return *rejection;
   if (auto rejection = edit.only_compares ? std::nullopt : check_change_of_pairs(edit, *plan))
     return *rejection;
   if (auto rejection = edit.only_compares ? std::nullopt : check_format(edit, *plan)) return *rejection;
