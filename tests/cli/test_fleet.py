@@ -192,6 +192,29 @@ def test_share_targets_is_recorded_in_every_site_and_outlasts_the_next_apply(per
         perch("delete", "customer", name)
 
 
+def test_sites_agree_on_a_renamed_tenant(perch, write, fleet):
+    def office(name, tenant):
+        return write(customer(name, 939000, tenant=tenant, vpn=vpn("64500:4949")))
+
+    def name_in_routes(site, name):
+        return next(each["tenant"] for each in fleet.sites[site]("GET", "/v1/identities")["customers"] if each["name"] == name)
+
+    perch("--site", "site-0", "apply", "-f", office("lender-0", "lender"))
+    assert "tenant lender renamed summit" in perch("--site", "site-0", "rename-tenant", "lender", "summit").stdout
+    assert "lender has been renamed" in perch("--site", "site-1", "apply", "-f", office("lender-1", "lender"), exits=1).stderr
+    perch("--site", "site-1", "apply", "-f", office("lender-1", "summit"))
+    assert name_in_routes(1, "lender-1") == "lender"
+    assert perch.json("get", "customer", "lender-1")["config"]["tenant"] == "summit"
+
+    perch("--site", "site-2", "apply", "-f", office("lender-2", "summit"), "--unchecked")
+    assert "run: perch --site site-2 rename-tenant summit summit" in perch("check", exits=1).stdout
+    perch("--site", "site-2", "rename-tenant", "summit", "summit")
+    assert name_in_routes(2, "lender-2") == "lender"
+    assert "summit" not in perch("check", exits=None).stdout
+    for site in range(3):
+        perch("delete", "customer", f"lender-{site}")
+
+
 def test_a_tenant_or_partners_span_sites_with_no_flag(perch, write):
     def naming(other):
         return vpn("64500:4646") | {"shared_targets": [{"target": "64500:4646", "with": [other]}]}
@@ -331,26 +354,3 @@ def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_sit
         perch(*patch, "--run", command, "--resume", "--sites-at-once", "3")
         assert sorted(restarted) == [(site, f"host-{i}", 0) for site in SITES for i in range(3) if (site, i) != ("site-1", 2)]
         assert not any("patch" in site for site in perch.json("status")["sites"])
-
-
-def test_sites_agree_on_a_renamed_tenant(perch, write, fleet):
-    def office(name, tenant):
-        return write(customer(name, 939000, tenant=tenant, vpn=vpn("64500:4949")))
-
-    def name_in_routes(site, name):
-        return next(each["tenant"] for each in fleet.sites[site]("GET", "/v1/identities")["customers"] if each["name"] == name)
-
-    perch("--site", "site-0", "apply", "-f", office("lender-0", "lender"))
-    assert "tenant lender renamed summit" in perch("--site", "site-0", "rename-tenant", "lender", "summit").stdout
-    assert "lender has been renamed" in perch("--site", "site-1", "apply", "-f", office("lender-1", "lender"), exits=1).stderr
-    perch("--site", "site-1", "apply", "-f", office("lender-1", "summit"))
-    assert name_in_routes(1, "lender-1") == "lender"
-    assert perch.json("get", "customer", "lender-1")["config"]["tenant"] == "summit"
-
-    perch("--site", "site-2", "apply", "-f", office("lender-2", "summit"), "--unchecked")
-    assert "run: perch --site site-2 rename-tenant summit summit" in perch("check", exits=1).stdout
-    perch("--site", "site-2", "rename-tenant", "summit", "summit")
-    assert name_in_routes(2, "lender-2") == "lender"
-    assert "summit" not in perch("check", exits=None).stdout
-    for site in range(3):
-        perch("delete", "customer", f"lender-{site}")
