@@ -241,12 +241,15 @@ def test_a_resume_repeats_every_failed_check_before_any_site_goes_on(
     assert [played.restarts(node) for played in sites.values() for node in ("io-0", "io-1")] == [1] * 4
 
 
-def test_a_resume_for_another_role_forgets_neither_a_failed_check_nor_the_nodes_that_are_left(site: Site) -> None:  # noqa: F811
+def test_a_resume_for_another_role_forgets_neither_a_failed_check_nor_the_nodes_that_are_left(
+        site: Site) -> None:  # noqa: F811
     site.patch("--check", "false", exits=1)
-    assert report_of(site.patch("--resume", "--only", "host", "--check", "false", "--json", exits=1))["unchecked"] == ["io-0"]
+    report = report_of(site.patch("--resume", "--only", "host", "--check", "false", "--json", exits=1))
+    assert report["unchecked"] == ["io-0"]
     report = report_of(site.patch("--resume", "--only", "host", "--check", "true", "--json"))
     assert (report["outcome"], report["left"], report["unchecked"]) == ("racks_finished", ["io-1"], [])
-    assert [step["node"] for step in json.loads(site.patch("--resume", "--dry-run", "--json").stdout)["steps"]] == ["io-1"]
+    steps = json.loads(site.patch("--resume", "--dry-run", "--json").stdout)["steps"]
+    assert [step["node"] for step in steps] == ["io-1"]
 
 
 def test_the_report_names_the_roles_that_were_left_out(site: Site) -> None:  # noqa: F811

@@ -14,11 +14,13 @@ class Fleet:
     def __init__(self, ams, fra, file):
         self.ams, self.fra, self.perch = ams, fra, Perch(file)
         self.perch.environment["PERCH_PATIENCE"] = "60"
-        file.write_text(json.dumps({"sites": [yaml.safe_load(site.admin.read_text())["sites"][0] for site in (ams, fra)]}))
+        contexts = [yaml.safe_load(site.admin.read_text())["sites"][0] for site in (ams, fra)]
+        file.write_text(json.dumps({"sites": contexts}))
 
     def reset(self):
         for site, names in (self.ams, ["acme", "bolt"]), (self.fra, ["delta"]):
-            site.apply({"site": site.config(), "customers": [site.customer(name, 1001 + i) for i, name in enumerate(names)]}, "--prune")
+            customers = [site.customer(name, 1001 + i) for i, name in enumerate(names)]
+            site.apply({"site": site.config(), "customers": customers}, "--prune")
 
     def refuses(self, *arguments):
         before = [site.json("get", "config") for site in (self.ams, self.fra)]
@@ -71,12 +73,15 @@ def test_a_folder_for_each_site_needs_no_option(fleet, tmp_path):
 
 
 def test_a_new_office_does_not_replace_its_namesake(fleet, tmp_path):
-    assert "none of these switches" in fleet.refuses("apply", "-f", write(tmp_path / "new.json", fleet.fra.customer("acme", 1001)))
-    assert "new.json to ams" in fleet.perch("apply", "-f", write(tmp_path / "new.json", fleet.ams.customer("acme", 1009))).stdout
+    new_office = write(tmp_path / "new.json", fleet.fra.customer("acme", 1001))
+    assert "none of these switches" in fleet.refuses("apply", "-f", new_office)
+    edit = write(tmp_path / "edit.json", fleet.ams.customer("acme", 1009))
+    assert "edit.json to ams" in fleet.perch("apply", "-f", edit).stdout
 
 
 def test_only_a_named_site_is_pruned(fleet, tmp_path):
-    assert "no file names the site" in fleet.refuses("apply", "-f", write(tmp_path / "a.json", fleet.ams.customer("acme", 1001)), "--prune")
+    file = write(tmp_path / "a.json", fleet.ams.customer("acme", 1001))
+    assert "no file names the site" in fleet.refuses("apply", "-f", file, "--prune")
 
 
 def test_the_chosen_site_takes_no_other_sites_config(fleet, tmp_path):
@@ -114,8 +119,8 @@ def test_no_site_is_asked_to_delete_what_none_has(fleet):
 def test_every_answer_to_a_change_names_its_site(fleet, tmp_path):
     trial = write(tmp_path / "a.json", fleet.fra.customer("delta", 1003))
     for command in (["disable", "delta", "shop"], ["enable", "delta", "shop"], ["pardon", "delta"],
-                    ["--site", "fra", "apply", "-f", trial, "--confirm-within", "1h"], ["confirm", "--customer", "delta"],
-                    ["rollback", "--customer", "delta"],
+                    ["--site", "fra", "apply", "-f", trial, "--confirm-within", "1h"],
+                    ["confirm", "--customer", "delta"], ["rollback", "--customer", "delta"],
                     ["token", "create", "noc", "--role", "customer", "--customer", "delta", "--out", tmp_path / "noc"],
                     ["--site", "fra", "token", "revoke", "noc"]):
         assert any(line.startswith("fra: ") for line in fleet.perch(*command).stdout.splitlines()), command

@@ -245,7 +245,7 @@ def test_the_routes_search_button_fits_a_phone(page):
 
 
 def amend_answers(page, path, changes):
-    """Until it is reloaded, the page hears these beside what the site answers. For what takes a fault to bring about."""
+    """Until it is reloaded, the page hears these beside what the site answers. For what would take a fault."""
     page.driver.execute_script("""
         const [path, changes] = arguments, real = window.fetch;
         window.fetch = async (url, options) => {
@@ -292,7 +292,8 @@ def test_a_token_that_has_ended_finds_no_empty_site_and_has_no_buttons(page, sit
     eventually(lambda: not page.texts("[data-action=drain]"))
     page.go("/customers")
     page.sees("unauthenticated", "#customers")
-    assert "Customers: unknown" in page.texts("#customers")[0] and "No customer matches" not in page.texts("#customers")[0]
+    [text] = page.texts("#customers")
+    assert "Customers: unknown" in text and "No customer matches" not in text
 
 
 def test_disabled_circuits_keep_their_rows_and_their_customer_is_not_called_serving(page, site):
@@ -315,7 +316,8 @@ def test_an_age_is_not_broken_over_lines_on_a_phone(page):
     try:
         page.go("/site/site-0/events")
         page.sees(" ago", "td small")
-        lines = "return [...document.querySelectorAll('td:first-child small')].map((each) => each.getClientRects().length)"
+        lines = """return [...document.querySelectorAll('td:first-child small')]
+                   .map((each) => each.getClientRects().length)"""
         assert set(page.driver.execute_script(lines)) == {1}
     finally:
         page.driver.set_window_size(1400, 1150)
