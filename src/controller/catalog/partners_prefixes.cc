@@ -221,10 +221,10 @@ class Precedents {
     return flags;
   }
 
-  bool have_same_list(const Rule& rule, const Rule& stored) {
-    if (rule.listed == nullptr || stored.listed == nullptr) return rule.listed == stored.listed;
-    const auto [known, is_new] = are_same_.try_emplace({rule.listed, stored.listed});
-    if (is_new) known->second = *rule.listed == *stored.listed;
+  bool have_same_list(const Rule& a, const Rule& b) {
+    if (a.listed == nullptr || b.listed == nullptr) return a.listed == b.listed;
+    const auto [known, is_new] = are_same_.try_emplace({a.listed, b.listed});
+    if (is_new) known->second = *a.listed == *b.listed;
     return known->second;
   }
 
