@@ -133,6 +133,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
 | [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
+| [judging-the-config](judging-the-config.md) | One function judges the config that an edit would leave, whatever the edit. A problem is excused only as far as a config that was stored whole has it too. |
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
 | [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [one-way-to-recover](one-way-to-recover.md) | After a majority of the disks is lost, `perchd export` turns any one disk into an ordinary backup. It reads etcd's files itself, and changes nothing. |
@@ -145,6 +146,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 | [tagged-records](tagged-records.md) | etcd's records are written in the wire format of protocol buffers, with tags taken from the order of a structure's fields, so that the next release and the last can read them. A checksum follows each. |
 | [tenant-is-identity](tenant-is-identity.md) | Another tenant makes a new customer, by whatever kind of edit. Only `perch rename-tenant` changes it in place, and the history remembers that it did. |
+| [tenants-first-names](tenants-first-names.md) | Routes, holds, the history and stored config know a tenant by its first name for good. The catalog has a table of present names, by which documents are translated on their way in and out. |
 
 ## Operating
 

@@ -61,6 +61,7 @@ release from which no present build upgrades.
 | KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](vpn-takes-another-sites-internet-target.md) | fixed |
 | KN43 | [A partner of a shared service could announce another partner's prefix](partner-announces-anothers-prefix.md) | fixed |
 | KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](partners-on-one-target.md) | fixed |
+| KN43c | [On a shared service that an earlier release stored, one partner can draw another's packets](stored-service-stays-open.md) | open |
 | KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](restored-target-meets-other-pes.md) | fixed |
 | KN111b | [A deleted customer's route target can still go to a stranger with offices on other vendors' PEs](retired-target-reaches-other-pes.md) | fixed |
 | LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](customer-passes-to-another-tenant.md) | fixed |
@@ -70,7 +71,16 @@ release from which no present build upgrades.
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](restored-customer-leaves-no-hold.md) | fixed |
 | QC12 | [With no host, one partner's payload reached another, inside the gate's ICMP error](gates-error-reaches-another-partner.md) | fixed |
 | QC15 | [An ASBR's frames were taken under a customer's Internet label too](asbr-sends-under-the-public-label.md) | fixed |
+| QD8 | [One customer's rollback stored config that an apply is refused](rollback-brings-a-neighbour-into-our-as.md) | fixed |
+| QI2 | [A rollback or a lapsed trial gave one prefix to two partners of a service](rollback-gives-a-prefix-to-two-partners.md) | fixed |
+| QI3 | [While a tenant was renamed, a service that rejects it took its routes](renaming-lets-a-rejected-tenant-in.md) | fixed |
+| QI4 | [A trial that lapsed after a renaming brought back the old name](lapsed-trial-forgets-a-renaming.md) | fixed |
+| QI5 | [A stranger without `vpn.external` was given a retired target, and met the former user's offices on other PEs](retired-target-goes-to-an-importer.md) | fixed |
+| QI6 | [A buyer that kept the seller's address could send into the seller's service for 120 s](buyer-inherits-a-known-pe.md) | fixed |
+| QI8 | [A lapsed sale switched the seller's disabled circuit on](lapsed-sale-enables-the-sellers-circuit.md) | fixed |
+| QI9 | [After a merger was rolled back, the other tenant had the first one's held targets](undone-merger-leaves-the-holds.md) | fixed |
 | QJ6 | [Two applies at once gave one public prefix to two tenants](two-applies-give-out-one-prefix.md) | fixed |
+| QM5 | [A backup dropped holds and records to fit a size](backup-drops-holds-to-fit.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](election-before-a-restore.md) | fixed |
 | SG1 | [A site passes packets between an ASBR and customers that are not `external`](site-passes-an-asbrs-packets-on.md) | fixed |
 | SG2 | [An answer to a forged source reaches a stranger behind another ASBR](answer-goes-by-another-asbr.md) | fixed |
@@ -196,6 +206,8 @@ release from which no present build upgrades.
 | GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](one-token-takes-all-scrapes.md) | fixed |
 | KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](first-token-on-new-machines.md) | fixed |
 | LC5 | [A customer's token still read it after it had passed to another tenant](former-tenants-token.md) | fixed |
+| QO5 | [A provisioner's renaming changed `site.shared`, and it could not undo that](provisioner-changes-a-shared-policy.md) | fixed |
+| QO8 | [The token of a deleted or sold customer was listed as valid](deleted-customers-token-is-valid.md) | fixed |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](etcd-misses-a-revocation.md) | fixed |
@@ -548,6 +560,8 @@ release from which no present build upgrades.
 | PX7 | [A border drops the fragments of another site or of a reflector, and never gets its table](fragments-to-a-border.md) | fixed |
 | PX9 | [BFD changes its timers with no Poll Sequence, if the Final of its handshake comes late](final-of-an-earlier-poll.md) | fixed |
 | PX10 | [With a hold time of 3 s, KEEPALIVEs go out more often than once a second](keepalives-faster-than-one-a-second.md) | fixed |
+| QD1 | [A renaming parted a VPN while one office's hosts heard no controller](renaming-parts-a-vpn-whose-host-is-cut-off.md) | fixed |
+| QI1 | [Renaming a tenant lost packets for as long as its routes took to be sent again](renaming-withdraws-a-large-vpn.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](feed-index-charged-to-customer.md) | fixed |
@@ -571,6 +585,12 @@ release from which no present build upgrades.
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacked Perch's routes while a replacement rebuilt](minimum-hold-time-loses-old-routes.md) | fixed |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](short-offer-outlasts-its-recovery.md) | fixed |
+| RA1 | [A silent reflector kept a failed office's routes for 113 s, and packets never took its backup line](silent-reflector-keeps-last-routes.md) | fixed |
+| RA2 | [A peer that was shut down let a lost reflector outvote every withdrawal for 115 s](shut-down-peer-stops-the-cover.md) | fixed |
+| RA3 | [A lost border's news stayed for 80 s, if its office then withdrew everything](lost-borders-news-outlives-its-rd.md) | fixed |
+| RA5 | [With no host, widening `other_sandboxes` ended a customer's last routes to its whole VPN](wider-pool-ends-last-routes.md) | fixed |
+| RA6 | [A recovery deleted a running pair of borders that had been made anew since the backup](recovery-deletes-a-remade-pair.md) | fixed |
+| RB1 | [A customer's own route around 192.0.0.8 made it drop all that came by a drained Internet gateway](own-route-hides-a-drained-gateway.md) | fixed |
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](stopping-gate-drops-last-routes.md) | fixed |
@@ -621,7 +641,7 @@ release from which no present build upgrades.
 | VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](echo-of-a-silent-route-flaps.md) | fixed |
 | VB2b | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE](echo-beats-a-silent-router-at-its-own-pe.md) | fixed |
 | VE4 | [A silent router's route is withdrawn for a moment if a neighbour with `allowas_in` has echoed it at another PE](old-echo-beats-a-silent-route.md) | fixed |
-| VP1 | [Renaming a tenant withdraws its VPN's live routes for a moment](renaming-withdraws-live-routes.md) | open |
+| VP1 | [Renaming a tenant withdrew its VPN's live routes](renaming-withdraws-live-routes.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](core-that-drops-probes.md) | fixed |
@@ -789,6 +809,8 @@ release from which no present build upgrades.
 | RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](incidents.md) | fixed |
 | RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](cause-of-a-failover.md) | fixed |
 | RC10 | [A cut-off leader told of revisions and repairs that were never stored](uncommitted-events.md) | fixed |
+| RD4 | [After a recovery, deleting a customer again erased the counts of its first deletion](second-deletion-erases-counts.md) | fixed |
+| RD5 | [A key that was given twice under `<<` was accepted](repeated-key-under-a-merge-key.md) | fixed |
 | RF4 | [Upgrading the controller shrank the outage of a customer that had lost both hosts](upgrade-shrinks-an-outage.md) | fixed |
 | SG6 | [A renamed tenant is refused its own target, once a partner has left it](renamed-tenant-cannot-grow.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](diff-of-bfd-false.md) | fixed |
@@ -820,7 +842,7 @@ release from which no present build upgrades.
 | VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](claim-outlives-the-way-back.md) | obsolete |
 | VC2 | [A host that goes back to a slow RPKI cache raises no alert](slow-cache-raises-no-alert.md) | fixed |
 | VF4 | [If gate, owner and shadow stalled and only the owner returned, the outage on record was too short](stall-of-three-is-recorded-as-short.md) | fixed |
-| VP2 | [A renamed tenant is refused a target that its partner has given up](renamed-partner-is-refused-a-target.md) | open |
+| VP2 | [A renamed tenant was refused a target that its partner had given up](renamed-partner-is-refused-a-target.md) | fixed |
 | WB1 | [The page says that a host which runs only a border "holds nothing"](borders-host-holds-nothing.md) | fixed |
 | WB2 | [On the page, a drain that lost sessions is as green as one that is safe](drain-that-lost-sessions-is-green.md) | fixed |
 | WB3 | [The page says "Refused" of an undrain that was done](undrain-is-called-refused.md) | fixed |
@@ -978,8 +1000,10 @@ release from which no present build upgrades.
 | LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](era-waits-for-ever.md) | fixed |
 | OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](lineage-dropped.md) | fixed |
+| QD3 | [With one controller down, a trial did not lapse, and a rollback or a restore was refused](way-back-waits-for-a-controller.md) | fixed |
 | QO1 | [`perch confirm` and `perch disable` failed while a portal changed other customers](confirmation-starves-beside-a-portal.md) | fixed |
 | QO4 | [A restore did not say that it had brought a trial back](restore-hides-a-trial.md) | fixed |
+| QO9 | [While a new pair of borders was on trial, new customers were refused](trial-of-a-pair-refuses-new-customers.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](fence-without-a-record.md) | fixed |
 | S12 | [A large apply that was not confirmed was never rolled back](large-trial.md) | fixed |
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](replaces-key.md) | fixed |
