@@ -1,10 +1,11 @@
 # With no host, one partner's payload reached another, inside the gate's ICMP error
 
-Bug QC12. Fixed. Effect: isolation.
+Bug QC12, QC13. Fixed. Effect: isolation.
 
 **Found by** an independent tester.
 
 **How it showed.** Both hosts of a service were lost. One partner sent it a packet that was too large, from an address of another, which got "packet too big" with 1,177 bytes of the payload.
+And a large packet that came by the second of two ASBRs got no error at all, as that rule gave up if the best way back was by the first (QC13).
 
 **Cause.** The gate had a rule of its own for an answer's way back, which compared the route with the sender only if an ASBR was involved.
 
@@ -15,4 +16,4 @@ Bug QC12. Fixed. Effect: isolation.
 **Not changed.** The rule itself. An answer still follows a forged source [behind one ASBR](one-label-for-several-vpns.md), and [from a one-way PE](service-that-looks-like-a-spoke.md) within one tenant.
 To answer only by the sending PE would end path MTU discovery for every spoke of a split hub, whose config has no way to name the hub's other half.
 
-**Test.** `WayBack.*` in `tests/fib/way_back_test.cc`.
+**Test.** `WayBack.*` in `tests/fib/way_back_test.cc`. On real processes, `tests/interop/test_no_too_big_by_the_second_asbr_with_no_host.py`.
