@@ -16,6 +16,10 @@ LOSS = r"(forwarding|moves): lost \d+ packets"
 SHORT_LOAD = "load: the lab offered only"
 NO_START = "run: time 0 was never reached"
 BY_A_WITHDRAWN_ROUTE = r"one_owner: signs of a second owner: 1; the first: (.*), by a route that had been withdrawn"
+RESET = "a session was reset"
+WITHDRAWN_ROUTES = r"one_owner: .*, by a route that had been withdrawn"
+START_RESETS = "expect: start_(resets|hold_expiries) "
+NO_BORDER = f"{NO_START}: .*it has no session to border:"
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="XDP needs root")
 
 
@@ -61,6 +65,22 @@ RUNS = [
     run("ten-million", "direct", 1, known_bug("KN129", f"{LOSS}|{SHORT_LOAD}|expect: packets_lost"), needs_root),
     run("fleet-on-one-machine", "direct", 1, known_bug("KN130", NO_START)),
     run("fleet-on-one-machine", "borders", 70117, known_bug("KN130", f"{LOSS}|a session was reset")),
+    run("third-site-standard-start", "borders", 470879904, shows("QF1", START_RESETS), shows("QF2", NO_BORDER),
+        needs_root),
+    run("third-site-standard-start", "borders", 748906009, shows("QF2", NO_BORDER), shows("QF1", START_RESETS),
+        needs_root),
+    run("gates-lose-time", "borders", 516044734, shows("QF3", f"{RESET}|{LOSS}|{WITHDRAWN_ROUTES}"),
+        shows("QF3", r"expect: (session_resets|backbone_updates|steps.\d.(packets_lost|loss_percent)|route_delay)")),
+    run("third-site-loses-time", "borders", 1, shows("QF3", f"{RESET}|expect: (session_resets|backbone_updates)")),
+    run("standard-gates-lose-time", "borders", 841240960,
+        shows("QF4", f"{RESET}|{LOSS}|{WITHDRAWN_ROUTES}|expect: (session_resets|backbone_updates|packets_lost)"),
+        shows("QF1", START_RESETS), needs_root),
+    run("rack-lost-at-peak", "borders", 346588702, shows("QF5", f"{LOSS}|expect: (worst_gap_ms|route_delay_max_ms)")),
+    run("borders-lost", "borders", 199224579,
+        shows("QF6", f"{RESET}|{LOSS}|expect: (backbone_withdrawals|worst_loss_window_ms)")),
+    run("full-site-blackout", "borders", 625269197, shows("QF7", f"{RESET}|expect: recovery_s")),
+    run("full-site-night", "borders", 430813405,
+        shows("QF8", "expect: (steps.0.excess_stall_ms|route_delay_max_ms)"), shows("QF5", "expect: excess_stall_ms")),
 ]
 
 
