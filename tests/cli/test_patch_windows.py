@@ -271,3 +271,55 @@ def test_no_way_back_begins_to_a_release_that_takes_fewer_border_peers(
     assert "takes 128 borders.peers" in site.patch(*way_back, exits=1).stderr
     config["config"]["borders"]["peers"].pop()
     site.patch(*way_back)
+
+
+def test_a_resume_takes_the_controllers_that_have_failed_one_by_one(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    node = site.node
+    site.node = lambda name: node(name) | {"role": "controller"}
+
+    def answer(target: str) -> Any:
+        status, body = site.answer(target)
+        return status, body | ({"nodes": [*body["nodes"], site.node("io-2")]} if "nodes" in body else {})
+
+    site.perch = perch_for(controller(answer))
+    site.patch(first="false", exits=1)
+    site.patch("--resume", "--skip", "io-0", first="false", exits=1)
+    site.patch("--resume", first=f"echo {{node}} >>{site.folder}/ran && false", exits=1)
+    assert (site.folder / "ran").read_text().split() == ["io-0"]
+
+
+def test_a_resume_checks_for_room_before_it_takes_a_rack_that_is_back_in_service(
+        site: Site, perch_for: Any, controller: Any) -> None:  # noqa: F811
+    site.patch("--by", "rack", first="false", exits=1)
+    node = site.node
+    site.node = lambda name: {key: value for key, value in node(name).items() if key != "drain"}
+
+    def answer(target: str) -> Any:
+        assert not target.startswith("/v1/drain?") or "dry_run" in target, "it drains"
+        status, body = site.answer(target)
+        return status, body | {"short": [{"message": "too few nodes"}]}
+
+    site.perch = perch_for(controller(answer))
+    assert "no room to lose a rack" in site.patch("--by", "rack", "--resume", exits=1).stderr
+
+
+def test_a_failed_command_stops_the_other_sites_while_the_rest_of_its_wave_runs(
+        keys: Path, controller: Any, tmp_path: Path) -> None:  # noqa: F811
+    (entry,) = yaml.safe_load((keys / "admin.yaml").read_text())["sites"]
+    ams, fra = sites = Site(tmp_path / "ams"), Site(tmp_path / "fra")
+    for played in sites:
+        played.folder.mkdir()
+    node = ams.node
+    ams.node = lambda name: node(name) | {"role": "host"}  # so that both are in one wave
+    (tmp_path / "fleet.yaml").write_text(yaml.safe_dump(
+        {"sites": [entry | {"name": played.folder.name, "api": [controller(played.answer)]} for played in sites]}))
+    run = f"""cd {tmp_path}; after() {{ until test -e $1; do sleep 0.05; done; }}
+        case {{site}}/{{node}} in
+          ams/io-0) after began; touch failed; exit 1;;
+          ams/io-1) after fra/io-0; sleep 3;;
+          *) touch began; after failed; sleep 1;;
+        esac; echo >>{{site}}/{{node}}"""
+    Perch(tmp_path / "fleet.yaml")(
+        "patch", "--log", tmp_path / "log", "--at-once", "2", "--sites-at-once", "2", "--run", run, exits=1)
+    assert [fra.restarts(name) for name in ("io-0", "io-1")] == [1, 0]

@@ -6,6 +6,8 @@
 #include <set>
 #include <sstream>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
@@ -226,29 +228,42 @@ void retire_certificate(const fs::path& folder, const std::string& name) {
   replace_private_file(folder / kRetiredFile, read_if_there(folder / kRetiredFile) + old);
 }
 
-void tell_admin(const fs::path& file, const Authority& authority,
+// By its certificate, since a context file may call a site anything.
+bool is_site_of(const Authority& authority, const security::SiteContext& site) {
+  const std::string certificate = authority.certificate_pem();
+  return absl::StrContains(site.ca, absl::StripAsciiWhitespace(certificate));
+}
+
+// False if the file does not have the site.
+bool tell_admin(const fs::path& file, const Authority& authority,
                 const std::function<void(security::SiteContext&)>& change) {
   auto sites = security::read_context(file);
   if (!sites) {
     if (exists(file))  // or else its owner has moved it
       fmt::print(stderr, "perch: {}; that file stays as it is, so change it by hand\n",
                  sites.error().message);
-    return;
+    return false;
   }
+  bool has_site = false;
   for (security::SiteContext& site : *sites) {
-    if (site.name == authority.site()) change(site);
+    if (!is_site_of(authority, site)) continue;
+    change(site);
+    has_site = true;
   }
-  replace_private_file(file, security::print_context(*sites));
+  if (has_site) replace_private_file(file, security::print_context(*sites));
+  return has_site;
 }
 
-void revoke_everywhere(const fs::path& folder, const Authority& authority,
+// Returns whether the admin's context file has got the list too.
+bool revoke_everywhere(const fs::path& folder, const Authority& authority,
                        const std::vector<security::Certificate>& certificates) {
   const fs::path file = folder / kRevokedFile;
   const Result<std::string> list = authority.revoke(read_if_there(file), certificates);
   if (!list) give_up(Cause::bad_input, "{} {}", file.string(), list.error().message);
   replace_public_file(file, *list);
   for (const fs::path& node : node_folders(folder)) replace_public_file(node / kRevokedFile, *list);
-  tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) { site.revoked = *list; });
+  return tell_admin(folder / kAdminFile, authority,
+                    [&](security::SiteContext& site) { site.revoked = *list; });
 }
 
 // All of them, since the machine at the last one may never have started.
@@ -394,15 +409,14 @@ void revoke(const Arguments& arguments) {
   const Authority authority = read_authority(folder);
   const auto lock = lock_folder(folder);
   const std::vector<security::Certificate> certificates = certificates_of(arguments);
-  revoke_everywhere(folder, authority, certificates);
+  const bool is_admin_told = revoke_everywhere(folder, authority, certificates);
 
   fmt::print("{}: copy it to /etc/perch on EVERY node; each takes it up within a second\n", file.string());
   const auto is_controllers = [](const auto& certificate) {
     return security::identity_in(*certificate)->role == NodeRole::controller;
   };
   if (std::ranges::none_of(certificates, is_controllers)) return;
-  if (!security::read_context(folder / kAdminFile))
-    return fmt::print("Then put it under `revoked` in every context file.\n");
+  if (!is_admin_told) return fmt::print("Then put it under `revoked` in every context file.\n");
   fmt::print("Then put it under `revoked` in every context file but {}, which has it.\n",
              (folder / kAdminFile).string());
 }

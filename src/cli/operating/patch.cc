@@ -147,6 +147,7 @@ class SitePatch {
     try {
       patch_site(task);
     } catch (const Failure& failure) {
+      if (failure.cause != Cause::stopped) tally_.stopped = true;  // the report may take long to store
       note_end(report_, failure);
       close_report();
       throw;
@@ -200,6 +201,7 @@ class SitePatch {
     publish_report();
     try {
       wait_for_earlier_commands();
+      forget_nodes_back_in_service();
       try_out();
       if (task == Task::recheck) {
         report_.outcome = "not_begun";
@@ -227,7 +229,8 @@ class SitePatch {
   }
 
   void patch_by_role() {
-    for (const char* role : {"host", "io", "controller"}) patch(waiting(role, true));
+    for (const char* role : {"host", "io"}) patch(waiting(role, true));
+    for (const std::string& controller : waiting("controller", true)) patch({controller});
     // Left drained, an I/O node could mean no standby for as long as the hosts take.
     for (const Json& node : site_.nodes) {
       while (!tally_.stopped && is_left_drained(node) && entry(node.at("name")).stage != Stage::done)
@@ -333,6 +336,19 @@ class SitePatch {
     has_earlier_command_ = false;
   }
 
+  // Somebody has undrained them since their commands failed. To take them again needs all the checks that it
+  // does for any other node.
+  void forget_nodes_back_in_service() {
+    for (const Json& node : site_.nodes) {
+      const std::string name = node.at("name");
+      if (node.at("role") == "controller" || entry(name).stage != Stage::taken) continue;
+      const Json present = client_.get(node_path(name));
+      if (present.contains("drain")) continue;
+      record(name, {});
+      if (is_up(present)) promises_.expect(name);
+    }
+  }
+
   [[nodiscard]] Names waiting(const std::string& role, bool away) const {
     Names names;
     for (const Json& node : site_.nodes) {
@@ -389,6 +405,7 @@ class SitePatch {
     Names to_run = nodes;
     std::erase_if(to_run, [&](const auto& node) { return entry(node).stage == Stage::command_succeeded; });
     const bool is_whole = std::ranges::none_of(nodes, [&](const auto& node) { return is_away(node); });
+    if (is_whole && tally_.stopped) stop("failed", "another site has stopped");
     const std::vector<Json> before = to_run.empty() ? std::vector<Json>() : take(to_run, next);
     phase_ = Phase::restarting;
     has_taken_nodes_ = true;
@@ -593,8 +610,13 @@ class SitePatch {
   void wait_for_other_controllers(const Names& nodes) {
     wait_until("every controller but " + listed(nodes) + " to vote", [&] {
       const Json all = client_.get("/v1/nodes").at("nodes");
-      return std::ranges::all_of(
-          all, [&](const Json& node) { return node.value("voting", true) || has(nodes, node.at("name")); });
+      return std::ranges::all_of(all, [&](const Json& node) {
+        const std::string name = node.at("name");
+        if (has(nodes, name)) return true;
+        // An earlier run's command may be about to take its vote away.
+        return node.value("voting", true) &&
+               !(entry(name).stage == Stage::command_succeeded && is_controller_yet_to_restart(name));
+      });
     });
   }
 
@@ -624,7 +646,8 @@ class SitePatch {
     if (failure) throw *failure;
   }
 
-  // Sees them out even if a promise breaks meanwhile, and returns that.
+  // Sees them out even if one fails or a promise breaks meanwhile, and returns the latter. The other sites
+  // hear of either at once.
   std::optional<Failure> wait_for_commands(const Names& nodes, std::deque<ShellCommand>& commands) {
     std::optional<Failure> broken;
     Progress progress(arguments_.timeout_s, tally_.stopwatch);
@@ -634,6 +657,8 @@ class SitePatch {
       } catch (const Failure& failure) {
         if (failure.cause != Cause::refused && !broken) broken = failure;
       }
+      const auto has_failed = [](ShellCommand& command) { return command.exit_status().value_or(0) != 0; };
+      if (broken || std::ranges::any_of(commands, has_failed)) tally_.stopped = true;
       return std::ranges::all_of(commands,
                                  [](ShellCommand& command) { return command.exit_status().has_value(); });
     });
