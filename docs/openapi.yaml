@@ -192,7 +192,7 @@ paths:
     post:
       summary: Keeps a revision that awaits confirmation
       description: >
-        409 if it is too late. Without `revision` or `customer` it is the caller's own latest. That is 409 if the caller may confirm
+        409 if it is too late. Another token's trial needs `revision`. Without that or `customer` it is the caller's own latest. That is 409 if the caller may confirm
         another that is open, or if another of its own has lapsed since this one began.
       x-role: provisioner
       parameters: [*ticket]

@@ -15,6 +15,9 @@ All options were argued, and only the last was built.
 | Refuse if the file is for a site that no file names | Misses a folder of all sites' folders, and a new office's file by itself. |
 | **Refuse if the nearest files, or the circuits' switches, point elsewhere** | Nothing goes anywhere that it did not go before. Folders are taken from the paths, so a shell's `fra/*` is judged as `fra/` is. |
 
+At first the switches were not looked at if the nearest files named just one site. A tester showed (RE1) that one site's file is then nearest to every folder that has none, so they always are.
+`-f ams.yaml -f delta.yaml`, with delta in fra, was safe and is now refused (RE3). That stays: sites that are built from one template may have the same switches and VNIs, and then only the files tell.
+
 What is left: a lone file for a new office goes to its namesake's site if both sites use the same address for a switch, or the same VNI with no switches listed.
 
 **Naming the site.** A line on stderr for every change would need no care in any command. But scripts take output there for trouble, and

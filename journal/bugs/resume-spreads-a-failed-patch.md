@@ -8,7 +8,7 @@ Bug QO2. Fixed. Effect: drain.
 
 **Cause.** The site with the unchecked wave was only sorted first. Nothing waited for it. With two such sites, one site at a time did not help either.
 
-**Fix.** A resumed patch of several sites first repeats every outstanding soak and check. It takes no wave unless all have passed.
+**Fix.** A resumed patch of several sites first repeats every outstanding soak and check. It takes no wave unless all have passed. A tester showed (RE6) that `--site` could leave such a wave's site out, and that is refused.
 
 **Test.** `tests/cli/test_patch_windows.py`, `test_a_resume_repeats_every_failed_check_before_any_site_goes_on`.
 

@@ -232,9 +232,14 @@ def test_a_resume_repeats_every_failed_check_before_any_site_goes_on(
     night = "patch", "--log", tmp_path / "log", "--run", f"echo >>{tmp_path}/{{site}}/{{node}}", "--check"
     perch(*night, "false", "--rack", "fra/io-1", exits=1)
     perch(*night, "sleep 2; false", "--resume", "--sites-at-once", "2", exits=1)
+    assert "choose fra too" in perch("--site", "ams", *night, "true", "--resume", exits=1).stderr
     assert not list(sites["ams"].folder.iterdir())
 
-    perch("--site", "ams", *night, "false", "--resume", exits=1)
+    # Another patch, in which a wave of each site fails its check.
+    for file in tmp_path / "log", sites["fra"].folder / "io-1":
+        file.unlink()
+    in_both = f"cd {tmp_path}; until test -e ams/io-0 -a -e fra/io-0; do sleep 0.05; done; false"
+    perch(*night, in_both, "--sites-at-once", "2", exits=1)
     perch(*night, "test {site} = ams", "--resume", exits=1)
     assert [played.restarts("io-0") + played.restarts("io-1") for played in sites.values()] == [1, 1]
     perch(*night, "true", "--resume", "--sites-at-once", "2")

@@ -75,8 +75,20 @@ def test_a_folder_for_each_site_needs_no_option(fleet, tmp_path):
 def test_a_new_office_does_not_replace_its_namesake(fleet, tmp_path):
     new_office = write(tmp_path / "new.json", fleet.fra.customer("acme", 1001))
     assert "none of these switches" in fleet.refuses("apply", "-f", new_office)
+    write(tmp_path / "ams/site.json", site=fleet.ams.config())
+    assert "none of these switches" in fleet.refuses("apply", "-f", tmp_path)
     edit = write(tmp_path / "edit.json", fleet.ams.customer("acme", 1009))
     assert "edit.json to ams" in fleet.perch("apply", "-f", edit).stdout
+
+
+def test_a_new_office_is_noticed_among_many_files(fleet, tmp_path):
+    customers = [fleet.ams.customer(f"shop-{i}", 2000 + i) for i in range(60)]
+    fleet.ams.apply({"customers": customers})
+    for customer in customers:
+        write(tmp_path / f"{customer['name']}.json", customer)
+    assert fleet.perch.json("apply", "-f", tmp_path)["sites"]["ams"]["unchanged"] == 60
+    write(tmp_path / "shop-7.json", fleet.fra.customer("shop-7", 2007))
+    assert "none of these switches" in fleet.refuses("apply", "-f", tmp_path)
 
 
 def test_only_a_named_site_is_pruned(fleet, tmp_path):

@@ -167,11 +167,12 @@ TEST_F(Trials, OfAnotherTokenAreNotConfirmedByAnAdminWhoIsTooLateForItsOwn) {
   EXPECT_THAT(confirm(Json::object()), HasSubstr("has been rolled back"));
 
   const uint64_t portals = try_out({customer_config("acme", 1002)}, 3600);
-  EXPECT_THAT(confirm({{"customer", "acme"}}), HasSubstr("has been rolled back"));
+  EXPECT_THAT(confirm({{"customer", "acme"}}), HasSubstr("give its number"));
 
   for (int i = 0; i < 100; ++i)  // so that the admin's trial leaves the history
     ASSERT_EQ(site.apply({customer_config("shop", 3000, {{"description", std::to_string(i)}})}).status, 200);
-  EXPECT_THAT(confirm(Json::object()), HasSubstr("no revision of yours"));
+  for (const Json& body : {Json::object(), Json{{"customer", "acme"}}})
+    EXPECT_THAT(confirm(body), HasSubstr("revision of yours"));
   EXPECT_EQ(as("admin", "/v1/confirm", {{"revision", portals}}).status, 200);
 }
 

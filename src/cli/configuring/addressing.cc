@@ -78,22 +78,44 @@ std::set<Json> ends_of(const Json& customer) {
   return ends;
 }
 
+// Where the circuits of a site's customers end now. For many files, one large read is quicker than many
+// small.
+class StoredEnds {
+ public:
+  StoredEnds(Client client, size_t files) : client_(std::move(client)), reads_all_(files > kMostSmallReads) {}
+
+  const std::set<Json>& of(const std::string& name) {
+    if (std::exchange(reads_all_, false)) {
+      for (const Json& customer : client_.get("/v1/config").value("customers", Json::array()))
+        ends_[customer.at("name")] = ends_of(customer);
+    }
+    if (!ends_.contains(name)) ends_[name] = ends_of(client_.get(customer_path(name)).at("config"));
+    return ends_.at(name);
+  }
+
+ private:
+  static constexpr size_t kMostSmallReads = 50;
+
+  Client client_;
+  bool reads_all_;
+  std::map<std::string, std::set<Json>> ends_;
+};
+
 // The offices of one VPN have one name in all sites, so the name alone does not tell a change of this office
 // from a new one elsewhere.
-bool stays_in_place(const ConfigFile& file, Client& client) {
+bool stays_in_place(const ConfigFile& file, StoredEnds& stored) {
   const Json document = config::to_json(file.document);
   return std::ranges::any_of(document.at("customers"), [&](const Json& customer) {
-    const std::set<Json> before = ends_of(client.get(customer_path(text_at(customer, "name"))).at("config"));
+    const std::set<Json>& before = stored.of(text_at(customer, "name"));
     const std::set<Json> after = ends_of(customer);
     return (before.empty() && after.empty()) ||
            std::ranges::any_of(after, [&](const Json& end) { return before.contains(end); });
   });
 }
 
-// For a file that names no site, and whose customers are all in that of `client`.
-void require_no_other_meaning(const ConfigFile& file, Client& client, const std::set<std::string>& near,
-                              bool prunes) {
-  const std::string& site = client.site().name;
+// For a file that names no site, and whose customers are all in `site`.
+void require_no_other_meaning(const ConfigFile& file, const std::string& site, StoredEnds& stored,
+                              const std::set<std::string>& near, bool prunes) {
   const auto refuse = [&](const std::string& doubt) {
     file.refuse(0, fmt::format("{} has a customer {}, but {}; say with --site which site this is for", site,
                                file.document.customers.front().name, doubt));
@@ -101,7 +123,7 @@ void require_no_other_meaning(const ConfigFile& file, Client& client, const std:
   if (!near.empty() && !near.contains(site))
     refuse(fmt::format("the files that come with this one are for {}", fmt::join(near, ", ")));
   if (near.empty() && prunes) refuse("no file names the site that is to be pruned");
-  if (near.size() != 1 && !stays_in_place(file, client)) refuse("on none of these switches");
+  if (!stays_in_place(file, stored)) refuse("on none of these switches");
 }
 
 // Empty if it has no config.
@@ -157,6 +179,7 @@ std::vector<Delivery> address_in_fleet(const Arguments& arguments, std::vector<C
   for (const security::SiteContext& site : chosen_sites(arguments.api)) clients.emplace(site.name, site);
   const SitesByFolder named = sites_by_folder(files);
   std::optional<SitesByCustomer> sites;
+  std::map<std::string, StoredEnds> stored;
   std::vector<std::string> order;
   std::map<std::string, std::vector<ConfigFile>> by_site;
   for (ConfigFile& file : files) {
@@ -164,8 +187,10 @@ std::vector<Delivery> address_in_fleet(const Arguments& arguments, std::vector<C
     const std::string site = file.document.site ? file.document.site->name : site_of_customers(*sites, file);
     if (!clients.contains(site))
       file.refuse(0, fmt::format("site {} is not among yours; say with --site where it is to go", site));
-    if (!file.document.site)
-      require_no_other_meaning(file, clients.at(site), sites_named_near(file, named), arguments.prune);
+    if (!file.document.site) {
+      StoredEnds& ends = stored.try_emplace(site, clients.at(site), files.size()).first->second;
+      require_no_other_meaning(file, site, ends, sites_named_near(file, named), arguments.prune);
+    }
     if (!by_site.contains(site)) order.push_back(site);
     by_site[site].push_back(std::move(file));
   }

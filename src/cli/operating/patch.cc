@@ -805,6 +805,18 @@ void leave_out_nodes_done(std::vector<Site>& sites, const std::string& log_file)
   }
 }
 
+// A site that was not chosen must not be touched, so its wave cannot be checked again.
+void refuse_if_unchecked_elsewhere(const std::vector<Site>& sites, const std::string& log_file) {
+  for (const PatchReport& report : PatchLog::reports_in(log_file)) {
+    if (report.unchecked.empty() || std::ranges::count(sites, report.site, &Site::name) != 0) continue;
+    give_up(
+        Cause::failed,
+        "in {0}, {1} has yet to pass the soak and check, and nothing was touched; choose {0} too, or accept "
+        "that wave by resuming there without them",
+        report.site, listed(report.unchecked));
+  }
+}
+
 // One that ended in a wave would leave its nodes drained.
 void require_token_until(Site& site, WallClock::time_point until) {
   const std::time_t ends = site.client.get("/v1/whoami").value("expires_unix_s", std::time_t{0});
@@ -920,6 +932,7 @@ void patch(const Arguments& arguments) {
 
   go_on_if_stderr_fails();
   PatchLog log(options.log, options.resume);
+  if (options.tries_out()) refuse_if_unchecked_elsewhere(sites, options.log);
   // What has failed in one site may be wrong with the patch itself, so that site comes first again.
   std::ranges::stable_partition(sites, [&](const Site& site) {
     const auto report = log.find_report(site.name());

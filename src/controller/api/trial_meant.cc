@@ -34,27 +34,14 @@ Result<const RevisionRecord*> if_trial(const RevisionRecord* record) {
   return fail("no such revision awaits confirmation; see `perch history`");
 }
 
-// An admin may confirm another's trial of the customer, but may have meant its own, and be too late for that.
-Result<const RevisionRecord*> trial_of_customer(const History& history, const Principal& caller,
-                                                const std::string& customer) {
-  const RevisionRecord* last = last_change_of(history, customer);
-  const RevisionRecord* own = latest_trial(history, [&](const RevisionRecord& record) {
-    return record.signature.author == caller.name && Extent{{customer}}.meets(record);
-  });
-  if (last == nullptr || last->trial == Trial::none || own == nullptr || !lapse_of(history, *own))
-    return if_trial(last);
-  return fail("your revision {} has been rolled back, and revision {} is by {}; give its number to keep that",
-              raw(own->revision), raw(last->revision), last->signature.author);
-}
-
-// An admin's own trial may have lapsed and left the history, so another's never stands in for it.
-Result<const RevisionRecord*> for_caller_without_trial(const History& history, const Principal& caller) {
-  const RevisionRecord* open =
-      latest_trial(history, [](const RevisionRecord& record) { return record.trial == Trial::open; });
-  if (open == nullptr || caller.access != Access::admin) return if_trial(open);
+// An admin may confirm another's trial, but only by its number. Its own may have ended, and left the history,
+// without its knowing, so another's must never stand in for that.
+Result<const RevisionRecord*> unless_anothers(const RevisionRecord* record, const Principal& caller) {
+  const auto trial = if_trial(record);
+  if (!trial || caller.access != Access::admin || record->signature.author == caller.name) return trial;
   return fail(
-      "no revision of yours awaits confirmation; revision {} is by {}, so give its number to keep that",
-      raw(open->revision), open->signature.author);
+      "no such revision of yours awaits confirmation; revision {} is by {}, so give its number to keep that",
+      raw(record->revision), record->signature.author);
 }
 
 }  // namespace
@@ -63,10 +50,11 @@ Result<const RevisionRecord*> trial_meant(const History& history, const Principa
                                           std::optional<Revision> revision,
                                           const std::optional<std::string>& customer) {
   if (revision) return if_trial(history.find(*revision));
-  if (customer) return trial_of_customer(history, caller, *customer);
+  if (customer) return unless_anothers(last_change_of(history, *customer), caller);
   const auto is_own = [&](const RevisionRecord& record) { return record.signature.author == caller.name; };
   const RevisionRecord* own = latest_trial(history, is_own);
-  if (own == nullptr) return for_caller_without_trial(history, caller);
+  const auto is_open = [](const RevisionRecord& record) { return record.trial == Trial::open; };
+  if (own == nullptr) return unless_anothers(latest_trial(history, is_open), caller);
 
   std::vector<uint64_t> rivals;
   for (const auto& [number, record] : history.revisions()) {
