@@ -21,6 +21,9 @@ Only the last was built.
 A route from outside goes only to clients, so a target that no client imports does one thing: it spares a refresh if somebody comes to import it. That makes those entries a cache. The route keeps all its attributes.
 The list is then no longer than 4,096 and the targets that the site has imported. A client's targets come from the site's config.
 
+A cache must forget, which [the first version did not](bugs/dead-targets-fill-a-table.md). A full list now drops a few hundred targets at a time that no route has and no peer wants.
+It finds them by reading the table's sources, and gives up once those have named 2,048, so a table that is truly full pays for no search that finds nothing.
+
 The state has no new field. A source with fewer targets than its paths, and a discarded target, mean the same to 0.3.0.
 
 ## The other tables

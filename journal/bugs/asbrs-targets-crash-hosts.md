@@ -11,6 +11,6 @@ Bug QJ7. Fixed. Effect: outage.
 **Fix.** What a peer outside can add to that list is [limited by what the site imports](../targets-of-a-table.md). No route is dropped for it. The same entry has three more tables that had no bound.
 
 **Cost.** If a customer comes to import a target that was left off the list, the routes that have it arrive after a refresh, so up to a minute later, and `perch status` says `border_lacks_routes` meanwhile.
-That takes an RD with 4,096 targets, or a border that is four fifths full. A table with over 16 targets counts for 160 bytes more for each, which it always took.
+That takes an RD that has had 4,096 targets and whose routes [still name half as many](dead-targets-fill-a-table.md), or a border that is four fifths full. A table with over 16 targets counts for 160 bytes more for each, which it always took.
 
 **Test.** `ManyTargets.*` in `tests/border/rib_test.cc`.

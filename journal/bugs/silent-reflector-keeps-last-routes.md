@@ -1,17 +1,18 @@
-# A silent reflector kept a failed office's routes for 113 s, and packets never took its backup line
+# A silent reflector keeps a failed office's routes for 113 s, and packets never take its backup line
 
-Bug RA1. Fixed. Effect: routing.
+Bug RA1. Open. Effect: routing.
 
 **Found by** an independent tester.
 
-**How it showed.** One of two reflectors fell silent. Within its hold time, the other withdrew the last routes of an RD. The borders kept the dead reflector's copies of those.
+**How it shows.** One of two reflectors falls silent. Within its hold time, the other withdraws the last routes of an RD. The borders keep the dead reflector's copies of those.
 
-**Cause.** A living reflector outvoted a lost one only in the RDs in which it had a route at that moment. One that it had just emptied looked like one that it never carried.
+**Cause.** A living reflector outvotes a lost one only in the RDs in which it has a route at that moment. One that it has just emptied looks like one that it never carried.
 
-**Fix.** A table already keeps a source's kind after its last route has gone, until the place is needed. So it shows that a reflector has withdrawn its routes itself, and that counts as carrying the RD. Routes that went with the reflector's session do not count.
+**Tried.** To count a source that the reflector has emptied, which a table keeps until the place is needed. That does not say when, so it [dropped live routes](lost-reflector-takes-live-routes.md), and was undone.
+The table's list of senders has the same fault.
 
-**Considered.** The time of each such withdrawal, which needs new state with a cap. The table's list of senders, which also has a reflector that has restarted and not yet heard that PE.
+**Left to try.** Count a withdrawal only if it came after the lost reflector was last heard. That needs a time for each table and reflector, and one in the walk, in the state that release 0.3.0 reads too.
 
-**Cost.** The table does not say when. A PE that one reflector withdrew long ago, and whose only other reflector is then lost, now loses its routes at once, and not after that one's restart time.
+**Until it is fixed.** Bring the silent reflector back. Otherwise its routes go by themselves within 115 s.
 
-**Test.** `Losses.NorThoseOfItsLastRoutesOfAnRd` in `tests/border/losses_test.cc`, and `OneClient.AReflectorOutvotesALostOneInAnRdThatItHasWithdrawnButNotInOneThatWentWithItsSession` in `rib_test.cc`.
+**Test.** `Losses.NorThoseOfItsLastRoutesOfAnRd` in `tests/border/losses_test.cc`.

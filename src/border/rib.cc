@@ -27,8 +27,8 @@ constexpr uint64_t kTargetBytes = 48;
 // A table's first few targets are shared with other tables as a rule. Each further one needs a TargetUse.
 constexpr uint64_t kTargetUseBytes = 160;
 
-// Several steps visit all of a table's targets, and it keeps them until it is empty. So once it has this
-// many, a peer outside adds only those that are imported, which the site's own config limits.
+// Several steps visit all of a table's targets. So once it has this many, a peer outside adds only those that
+// take a dead one's place, and those that are imported, which the site's own config limits.
 constexpr size_t kMostSpareTargets = 4096;
 // A peer's list of discarded targets takes at most this part of the memory. Then it has kEveryTarget.
 constexpr uint64_t kDiscardedDivisor = 64;
@@ -60,6 +60,29 @@ Targets take_all_but(Targets& targets, absl::FunctionRef<bool(Target)> passes) {
   for (const Target target : targets) (passes(target) ? kept : taken).push_back(target);
   targets = std::move(kept);
   return taken;
+}
+
+// Some listed targets that neither a route of the table nor the coming one has, enough to make room for that.
+// If the routes could fill half of the list, a search might find nothing time after time, so there is none.
+PagedSet<Target> dead_targets(const PagedSet<Target>& listed, const RdTable& routes, const Targets& coming,
+                              absl::FunctionRef<bool(Target)> is_wanted, Cost& spent) {
+  std::vector<Target> live(coming.begin(), coming.end());
+  for (const Source& source : routes.sources()) {
+    spent += kSourceCost;
+    if (source.routes == 0) continue;
+    if (live.size() + source.kind.targets.size() > kMostSpareTargets / 2) return {};
+    live.insert(live.end(), source.kind.targets.begin(), source.kind.targets.end());
+  }
+  live.push_back(kEveryTarget);
+  std::ranges::sort(live);
+  PagedSet<Target> dead;
+  for (const Target target : listed) {
+    if (dead.size() == std::max(coming.size(), kTargetsInASweepStep)) break;
+    spent += kVisitCost;
+    if (!std::ranges::binary_search(live, target) && !is_wanted(target)) dead.insert(target);
+  }
+  spent += kVisitCost * live.size();
+  return dead;
 }
 
 }  // namespace
@@ -249,10 +272,23 @@ void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::spa
   }
   // A target that nobody imports only spares a refresh when somebody comes to. While memory is short it
   // counts for nothing, or each new one would pass for a small VPN. The route itself keeps all its targets.
-  const Table* known = tables_.find(key);
+  Table* known = tables_.find(key);
   const size_t listed = known != nullptr ? known->targets.size() : 0;
   const bool is_short = !has_room({}, kShareOfFreeMemory);
-  if (!kind.from_client && (is_short || listed + kind.targets.size() > kMostSpareTargets)) {
+  const auto make_room = [&] {
+    if (known == nullptr) return false;
+    // A change of a peer's rules finds its subscriptions by the targets that it wants, so those stay.
+    const auto is_wanted = [&](Target target) { return !std::as_const(targets_).at(target).peers.empty(); };
+    // The table lists only the dead ones while they are removed.
+    PagedSet<Target> kept = std::exchange(known->targets, {});
+    known->targets = dead_targets(kept, known->routes, kind.targets, is_wanted, spent_);
+    const bool is_enough = known->targets.size() >= kind.targets.size();
+    for (const Target target : known->targets) kept.erase(target);
+    while (!known->targets.empty()) remove_last_target(key, *known);
+    known->targets = std::move(kept);
+    return is_enough;
+  };
+  if (!kind.from_client && (is_short || (listed + kind.targets.size() > kMostSpareTargets && !make_room()))) {
     spent_ += kPathCost * kind.targets.size();
     const Targets unlisted = take_all_but(kind.targets, [&](Target target) {
       return imported_.contains(target) || (!is_short && known != nullptr && known->targets.contains(target));
@@ -320,7 +356,7 @@ Rib::Table& Rib::find_or_add_table(TableKey key) {
   return table;
 }
 
-// No route of the table has had the target, so its peers can begin to be sent such routes without a walk.
+// No route of the table has the target, so its peers can begin to be sent such routes without a walk.
 void Rib::add_target(TableKey key, Table& table, Target target) {
   if (!table.targets.insert(target)) return;
   TargetUse& use = targets_[target];
@@ -336,7 +372,7 @@ void Rib::add_target(TableKey key, Table& table, Target target) {
   if (target != kEveryTarget) offer(peers_that_want(kEveryTarget));  // for the ASBRs among them
 }
 
-// The table has no routes, so its subscriptions need no review.
+// No route of the table has it, so its subscriptions need no review.
 void Rib::remove_last_target(TableKey key, Table& table) {
   const Target target = table.targets.last_key();
   table.targets.erase(target);

@@ -18,11 +18,10 @@ constexpr Cost kEditedSourceCost = 40;
 // An announcement looks at each walk of its peer.
 constexpr size_t kMostWalks = 32;
 
-// Or has itself withdrawn its last routes of it, perhaps just now: a source keeps its kind until its place is
-// taken. What went with the peer's session was marked first.
-bool carries(const RdTable& routes, Ipv4Address peer) {
+// An emptied source does not count: it may be of a PE that has long since left that reflector, and is well.
+bool has_live_routes(const RdTable& routes, Ipv4Address peer) {
   return std::ranges::any_of(routes.sources(), [&](const Source& each) {
-    return each.kind.peer == peer && !each.kind.stale && each.kind.action == Action::keep;
+    return each.routes != 0 && each.kind.peer == peer && !each.kind.stale && each.kind.action == Action::keep;
   });
 }
 
@@ -141,7 +140,7 @@ void Rib::visit(Ipv4Address peer, Walk& walk, TableKey key) {
   spent_ += kEditedTableCost;
   if (walk.task == Task::refresh) return refresh_subscription(peer, key);
   if (walk.task == Task::unsubscribe) return drop_ended_subscription(peer, key, *table);
-  if (walk.task == Task::flush_stale_beside && !carries(table->routes, walk.other)) return;
+  if (walk.task == Task::flush_stale_beside && !has_live_routes(table->routes, walk.other)) return;
   bool needs_sweep = false;
   edit_routes(*table, [&] {
     table->routes.edit_kinds([&](Source::Kind& kind) {

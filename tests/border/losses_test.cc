@@ -1,5 +1,6 @@
 // Promise 4 through borders: what is lost is kept for a replacement's sake, and is gone by 120 s.
 
+#include "../known_bug.h"
 #include "border/timing.h"
 #include "sites.h"
 #include "wire/pe_probe.h"
@@ -100,6 +101,7 @@ TEST_F(Losses, ALostReflectorsRoutesDoNotOutvoteTheOthersWithdrawals) {
 }
 
 TEST_F(Losses, NorThoseOfItsLastRoutesOfAnRd) {
+  const KnownBug bug("RA1", "the withdrawn routes stay");
   Router& first = add_reflector(1);
   Router& second = add_reflector(1);
   for (Router* border : {borders[2], borders[3]}) {
@@ -110,7 +112,22 @@ TEST_F(Losses, NorThoseOfItsLastRoutesOfAnRd) {
   run_for(10s);
   first.crash();
   second.configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
-  EXPECT_EQ(watch(east, 10s), 0);
+  EXPECT_EQ(watch(east, 10s), 0) << "the withdrawn routes stay";
+}
+
+TEST_F(Losses, ALostReflectorsRoutesStayIfTheOtherCeasedToCarryTheirRdLongAgo) {
+  Router& first = add_reflector(1);
+  Router& second = add_reflector(1);
+  for (Router* border : {borders[2], borders[3]}) {
+    border->configure_site(now, [&](config::Site& site) {
+      site.borders->peers = {peering_with(first), peering_with(second)};
+    });
+  }
+  run_for(10s);
+  second.configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
+  run_for(30s);
+  first.crash();
+  EXPECT_EQ(watch(east, 10s), kRoutes);
 }
 
 class OneReflectorEach : public Sites {

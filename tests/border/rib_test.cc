@@ -397,7 +397,7 @@ TEST_F(OneClient, ANewTargetNeedsARefreshOnlyIfItsRoutesWereDiscarded) {
   }
 }
 
-TEST_F(OneClient, AReflectorOutvotesALostOneInAnRdThatItHasWithdrawnButNotInOneThatWentWithItsSession) {
+TEST_F(OneClient, AReflectorDoesNotOutvoteALostOneInAnRdThatItOnceCarried) {
   constexpr Ipv4Address kLost{3};
   constexpr TableKey kOtherTable{config::RouteDistinguisher{2}, Family::ipv4};
   rib.add_peer(kLost, false);
@@ -413,7 +413,7 @@ TEST_F(OneClient, AReflectorOutvotesALostOneInAnRdThatItHasWithdrawnButNotInOneT
   rib.mark_stale(kLost, Family::ipv4);
   rib.flush_stale_beside(kLost, kOutside);
   rib.sweep(kUnlimited);
-  EXPECT_EQ(rib.routes_of(kTable), nullptr);
+  EXPECT_NE(rib.routes_of(kTable), nullptr);
   EXPECT_NE(rib.routes_of(kOtherTable), nullptr);
 }
 
@@ -450,6 +450,32 @@ TEST_F(ManyTargets, ThatOneRouteHasHadCostNeitherTimeNorMemory) {
   rib.sweep(kUnlimited);
   pull(rib, kClient, view);
   EXPECT_TRUE(view == (View{{{kTable.rd, prefix_number(Family::ipv4, 1)}, path_number(499)}}));
+}
+
+TEST_F(ManyTargets, ThatNoRouteHasAnyMoreMakeRoomForThoseOfNewRoutes) {
+  constexpr Ipv4Address kNewcomer{3};
+  for (uint32_t number = 0; number < 100; ++number) offer(number, 1);
+  offer(100, 2);
+  rib = load<Rib>(save(rib)).value();
+  rib.add_peer(kNewcomer, true);
+  rib.add_interest(kNewcomer, target(1000 + 100 * kEach));
+  rib.start_export(kNewcomer, {kBothFamilies});
+  EXPECT_FALSE(rib.lacks_routes_of(kOutside));
+  rib.sweep(kUnlimited);
+  pull(rib, kNewcomer, view);
+  EXPECT_TRUE(view == (View{{{kTable.rd, prefix_number(Family::ipv4, 2)}, path_number(100)}}));
+}
+
+TEST_F(ManyTargets, ThatARouteStillHasStayListedWhileOthersComeAndGo) {
+  constexpr Ipv4Address kNewcomer{3};
+  offer(0, 2);
+  for (uint32_t number = 1; number < 100; ++number) offer(number, 1);
+  rib.add_peer(kNewcomer, true);
+  rib.add_interest(kNewcomer, target(1000));
+  rib.start_export(kNewcomer, {kBothFamilies});
+  rib.sweep(kUnlimited);
+  pull(rib, kNewcomer, view);
+  EXPECT_TRUE(view == (View{{{kTable.rd, prefix_number(Family::ipv4, 2)}, path_number(0)}}));
 }
 
 TEST_F(ManyTargets, OfManyRoutesInOneTableMakeNoStepLong) {
