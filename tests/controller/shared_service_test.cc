@@ -194,6 +194,62 @@ TEST_F(StoredService, WithOneLongListForManyPartnersIsCheckedAsFastAsForTwo) {
   EXPECT_LT(cost_of(with_one_list_for(500, "10.0.1.0/24"), HasSubstr(kRefusal)), 30 * for_two);
 }
 
+// The site has a list of 10,000 prefixes for each of two partners, in 10/8 and in 11/8.
+class ServicesOfSharedLists : public SharedService {
+ protected:
+  void SetUp() override {
+    Json site = site_config();
+    for (const int octet : {10, 11}) {
+      Json prefixes = Json::array();
+      for (int n = 0; n < 10'000; ++n)
+        prefixes.push_back(fmt::format("{}.{}.{}.0/24", octet, n / 256, n % 256));
+      site["shared"]["prefix_lists"].push_back(
+          {{"name", fmt::format("in-{}", octet)}, {"prefixes", prefixes}});
+    }
+    ASSERT_EQ(call("POST", "/v1/apply", {{"site", site}}).status, 200);
+  }
+
+  static Json listed(const std::string& tenant, const std::string& list) {
+    return {{"match", {{"tenants", {tenant}}, {"prefix_list", "shared/" + list}}}};
+  }
+
+  static Json numbered(int number, const Json& own_term, const std::string& banks_list = "in-11") {
+    Json customer = open_to_all(Json::array({listed("acme", "in-10"), listed("bank", banks_list), own_term}));
+    customer["name"] = fmt::format("service-{}", number);
+    return customer;
+  }
+};
+
+TEST_F(ServicesOfSharedLists, AreEachJudgedByTheirOwnTerms) {
+  const Json sound = numbered(0, of_tenant("cafe", "12.0.0.0/8"));
+  for (const Json& open :
+       {numbered(1, of_tenant("cafe", "10.0.7.0/24")), numbered(1, of_tenant("bank", "10.0.7.128/25")),
+        numbered(1, of_tenant("acme", "10.0.0.0/7")), numbered(1, of_tenant("acme", "11.0.0.0/8")),
+        numbered(1, of_tenant("cafe", "12.0.0.0/8"), "in-10")})
+    EXPECT_THAT(apply({sound, open}).message(), HasSubstr("lets both")) << open;
+  const Answer answer = apply({sound, numbered(1, of_tenant("acme", "10.0.0.0/8")),
+                               numbered(2, of_tenant("bank", "11.0.7.128/25")),
+                               numbered(3, of_tenant("cafe", "10.200.0.0/16"))});
+  EXPECT_EQ(answer.status, 200) << answer.message();
+}
+
+TEST_F(ServicesOfSharedLists, AreCheckedWithOneReadingOfTheLists) {
+  const auto cost_of = [&](int count) {
+    Json customers = Json::array();
+    for (int n = 0; n < count; ++n)
+      customers.push_back(numbered(n, of_tenant("cafe", fmt::format("12.{}.0.0/16", n))));
+    customers.push_back(numbered(count, of_tenant("cafe", "10.0.0.0/8")));  // so nothing is stored
+    Duration least = Duration::max();
+    for (int n = 0; n < 3; ++n) {
+      const Duration start = runtime::thread_cpu_time();
+      EXPECT_THAT(call("POST", "/v1/apply", {{"customers", customers}}).message(), HasSubstr("lets both"));
+      least = std::min(least, runtime::thread_cpu_time() - start);
+    }
+    return to_millis(least);
+  };
+  EXPECT_LT(cost_of(200), 20 * cost_of(1));
+}
+
 TEST_F(SharedService, GoesOnTakingAPartnerThatIsRenamed) {
   ASSERT_EQ(apply({open_to_all(Json::array({of_tenant("acme", "10.11.0.0/16")}))}).status, 200);
   ASSERT_EQ(call("POST", "/v1/tenants/acme/rename", {{"to", "zenith"}}).status, 200);

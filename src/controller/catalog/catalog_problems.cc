@@ -21,6 +21,7 @@ using config::Problem;
 struct Resident {
   const config::Customer& customer;
   const config::Site& site;
+  PartnersChecker& partners;  // one for all that are judged together
 };
 
 // Finds the first problem of `next` that `stored` does not have. That may be null.
@@ -36,10 +37,10 @@ std::optional<Problem> check_alone(const Resident& next, const Resident* stored)
 // A stored service may stay as open as it is, and no more.
 std::optional<Problem> check_service(const Resident& next, const Resident* stored) {
   const Service service{next.customer, next.site.shared};
-  auto problem = check_partners_prefixes(service);
+  auto problem = next.partners.check(service);
   if (!problem || stored == nullptr) return problem;
   const Service former{stored->customer, stored->site.shared};
-  return check_partners_prefixes(former) ? check_opens_no_further(former, service) : problem;
+  return next.partners.check(former) ? check_opens_no_further(former, service) : problem;
 }
 
 // A target whose partners a route cannot name is open to any stranger in another site.
@@ -125,9 +126,9 @@ class Catalog::Jury {
         former = &refilled.back();
       }
       if (has_same_site && (former == &customer || *former == customer)) return std::nullopt;
-      stored.push_back({*former, *precedent->site});
+      stored.push_back({*former, *precedent->site, partners_});
     }
-    const Resident next{customer, site_};
+    const Resident next{customer, site_, partners_};
     for (const Rule rule : {check_alone, check_service, check_partners_fit, check_sessions_are_ebgp}) {
       if (rule == check_alone && !is_changed) continue;
       const auto beside = [&](const Resident& former) { return rule(next, &former); };
@@ -149,6 +150,7 @@ class Catalog::Jury {
   Cell& cell_;
   const config::Site& site_;
   std::vector<std::pair<const Precedent*, bool>> precedents_;  // and whether it has the same site
+  mutable PartnersChecker partners_;
 };
 
 // What a restore or the rollback of a whole site leaves was stored before. What the end of a trial leaves has

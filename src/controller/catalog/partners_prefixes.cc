@@ -101,7 +101,10 @@ struct Opening {
 
 class Imports {
  public:
-  explicit Imports(const Service& service) {
+  // A term that names its tenants opens the same to them by each target, so one shows all its overlaps.
+  enum class Targets : uint8_t { all, one_for_named_tenants };
+
+  Imports(const Service& service, Targets wanted) {
     static const config::Term kAcceptAll;
     const config::Customer& customer = service.customer;
     const config::Vpn& vpn = customer.vpn;
@@ -127,6 +130,7 @@ class Imports {
         if (party->empty() || !may_match(match.communities, target, vpn)) continue;
         openings.push_back(
             {rules.size() - 1, target, with, party, named_party == nullptr && is_crowd(*party, target, vpn)});
+        if (named_party != nullptr && wanted == Targets::one_for_named_tenants) break;
       }
     }
   }
@@ -279,10 +283,16 @@ std::vector<Grant> sample_of(const std::vector<Claim>& claims, const std::set<si
   return sample;
 }
 
-// The claims to each Addresses, in the order of the terms, so that a file always gets the same answer.
-std::vector<std::pair<Addresses, std::vector<Claim>>> claims_of(const Imports& imports,
-                                                                Precedents* precedents) {
-  std::vector<std::pair<Addresses, std::vector<Claim>>> claims;
+// To each Addresses, in the order of the terms, so that a file always gets the same answer.
+using Claims = std::vector<std::pair<Addresses, std::vector<Claim>>>;
+
+Claims claims_of(const Imports& imports, Precedents* precedents) {
+  // Most who share a target are the customers of one service, and thousands of them may use one long list.
+  const auto has_no_rival = [&](const Opening& each) {
+    return !each.is_crowd && each.party == imports.openings.front().party;
+  };
+  if (std::ranges::all_of(imports.openings, has_no_rival)) return {};
+  Claims claims;
   std::map<Addresses, size_t> places;
   std::set<std::tuple<size_t, const Party*, bool, const Precedents::Accepted*>> seen;
   for (const Opening& opening : imports.openings) {
@@ -296,14 +306,9 @@ std::vector<std::pair<Addresses, std::vector<Claim>>> claims_of(const Imports& i
   return claims;
 }
 
-std::vector<Grant> grants_of(const Imports& imports, Precedents* precedents) {
-  // Most who share a target are the customers of one service, and thousands of them may use one long list.
-  const auto has_no_rival = [&](const Opening& each) {
-    return !each.is_crowd && each.party == imports.openings.front().party;
-  };
-  if (std::ranges::all_of(imports.openings, has_no_rival)) return {};
+std::vector<Grant> grants_of(const Claims& all, const Precedents* precedents) {
   std::vector<Grant> grants;
-  for (const auto& [addresses, claims] : claims_of(imports, precedents)) {
+  for (const auto& [addresses, claims] : all) {
     std::map<std::set<size_t>, std::vector<Grant>> samples;
     for (const config::PrefixRange& range : *addresses.ranges) {
       if (!addresses.has(range)) continue;
@@ -375,18 +380,124 @@ std::optional<config::Problem> find_overlap(const std::vector<Grant>& grants) {
   return std::nullopt;
 }
 
+// In the order in which they are asked for. Whether grants overlap does not depend on the parties' names.
+class PartyNumbers {
+ public:
+  size_t of(const Party* party) { return numbers_.try_emplace(party, numbers_.size()).first->second; }
+
+ private:
+  absl::flat_hash_map<const Party*, size_t> numbers_;
+};
+
+// Whose each address is, by sorted grants in which no two parties overlap.
+class Owners {
+ public:
+  Owners(const std::vector<Grant>& grants, PartyNumbers& numbers) {
+    for (const Grant& each : grants) {
+      if (!blocks_.empty() && blocks_.back().prefix.contains(each.prefix)) continue;
+      const size_t party = numbers.of(each.party);
+      const bool goes_on = !blocks_.empty() && blocks_.back().party == party;
+      blocks_.push_back({each.prefix, party, goes_on ? blocks_.back().run : blocks_.size()});
+    }
+  }
+
+  [[nodiscard]] bool has_rival(const Prefix& prefix, size_t party) const {
+    const auto first = std::partition_point(blocks_.begin(), blocks_.end(),
+                                            [&](const Block& each) { return each.prefix < prefix; });
+    if (first != blocks_.begin() && std::prev(first)->prefix.contains(prefix))
+      return std::prev(first)->party != party;
+    const auto end = std::partition_point(first, blocks_.end(),
+                                          [&](const Block& each) { return prefix.contains(each.prefix); });
+    return first != end && (first->party != party || first->run != std::prev(end)->run);
+  }
+
+  [[nodiscard]] size_t size() const { return blocks_.size(); }
+
+ private:
+  struct Block {
+    Prefix prefix;
+    size_t party = 0;
+    size_t run = 0;  // the same for neighbours of one party
+  };
+
+  std::vector<Block> blocks_;  // in order, and none contains another
+};
+
 }  // namespace
 
+class PartnersChecker::SharedLists {
+ public:
+  // A service's own lists are read each time, and looked up in what is kept of the shared ones.
+  bool has_overlap(const Claims& claims, const config::Shared& shared) {
+    note_lists_of(shared);
+    Claims of_shared;
+    Claims of_own;
+    PartyNumbers numbers;
+    Use use;
+    for (const auto& [addresses, list] : claims) {
+      const bool is_shared = lists_.contains(addresses.ranges);
+      (is_shared ? of_shared : of_own).emplace_back(addresses, list);
+      if (!is_shared) continue;
+      for (const Claim& each : list)
+        use.emplace_back(addresses, numbers.of(each.opening->party), each.opening->is_crowd);
+    }
+    auto known = owners_.find(use);
+    if (known == owners_.end()) {
+      const std::vector<Grant> grants = grants_of(of_shared, nullptr);
+      if (find_overlap(grants)) return true;
+      if (kept_ > kMostKept) {
+        owners_.clear();
+        kept_ = 0;
+      }
+      known = owners_.try_emplace(std::move(use), grants, numbers).first;
+      kept_ += known->first.size() + known->second.size();
+    }
+    const std::vector<Grant> own = grants_of(of_own, nullptr);
+    return find_overlap(own) || std::ranges::any_of(own, [&](const Grant& each) {
+             return known->second.has_rival(each.prefix, numbers.of(each.party));
+           });
+  }
+
+ private:
+  // The claims to shared lists: each with its party's number, and whether that is a crowd.
+  using Use = std::vector<std::tuple<Addresses, size_t, bool>>;
+
+  // Claims and blocks. Services that each use the lists in another way must not fill the memory.
+  static constexpr size_t kMostKept = 1'000'000;
+
+  void note_lists_of(const config::Shared& shared) {
+    if (!sites_.insert(&shared).second) return;
+    for (const auto& list : shared.prefix_lists) lists_.insert(&list.prefixes);
+    for (const auto& policy : shared.policies) {
+      for (const config::Term& term : policy.terms) lists_.insert(&term.match.prefixes);
+    }
+  }
+
+  std::set<const config::Shared*> sites_;
+  std::set<const Ranges*> lists_;
+  std::map<Use, Owners> owners_;
+  size_t kept_ = 0;
+};
+
+PartnersChecker::PartnersChecker() : lists_(std::make_unique<SharedLists>()) {}
+PartnersChecker::~PartnersChecker() = default;
+
+std::optional<config::Problem> PartnersChecker::check(const Service& service) {
+  const Imports imports(service, Imports::Targets::one_for_named_tenants);
+  const Claims claims = claims_of(imports, nullptr);
+  if (claims.empty() || !lists_->has_overlap(claims, service.shared)) return std::nullopt;
+  return find_overlap(grants_of(claims, nullptr));
+}
+
 std::optional<config::Problem> check_partners_prefixes(const Service& service) {
-  const Imports imports(service);
-  return find_overlap(grants_of(imports, nullptr));
+  return PartnersChecker().check(service);
 }
 
 std::optional<config::Problem> check_opens_no_further(const Service& stored, const Service& next) {
-  const Imports before(stored);
-  const Imports after(next);
+  const Imports before(stored, Imports::Targets::all);
+  const Imports after(next, Imports::Targets::all);
   Precedents precedents(before, after);
-  auto problem = find_overlap(grants_of(after, &precedents));
+  auto problem = find_overlap(grants_of(claims_of(after, &precedents), &precedents));
   if (problem) problem->message += " (what is stored may stay, but cannot be opened further)";
   return problem;
 }
