@@ -202,6 +202,10 @@ def test_sites_agree_on_a_renamed_tenant(perch, write, fleet):
     perch("--site", "site-0", "apply", "-f", office("lender-0", "lender"))
     assert "tenant lender renamed summit" in perch("--site", "site-0", "rename-tenant", "lender", "summit").stdout
     assert "lender has been renamed" in perch("--site", "site-1", "apply", "-f", office("lender-1", "lender"), exits=1).stderr
+    perch("--site", "site-1", "apply", "-f", write(customer("lender", 939001)))
+    namesake = write(customer("lender", 939001, vpn=vpn("64500:4949")))
+    assert "would be shared by" in perch("--site", "site-1", "apply", "-f", namesake, exits=2).stderr
+    perch("delete", "customer", "site-1/lender")
     perch("--site", "site-1", "apply", "-f", office("lender-1", "summit"))
     assert name_in_routes(1, "lender-1") == "lender"
     assert perch.json("get", "customer", "lender-1")["config"]["tenant"] == "summit"

@@ -152,7 +152,8 @@ Json numbering_after(const config::Site& site, const Json& stored) {
 bool are_partners(const SharedTarget& shared, const std::string& one, const std::string& other) {
   for (const auto& [name, user] : shared.users.at(one)) {
     for (const auto& [others_name, partner] : shared.users.at(other)) {
-      if (user.tenant == partner.tenant) return true;
+      // Once a tenant is renamed, one that still has its first name may be a stranger.
+      if (user.tenant == partner.tenant && user.present_name == partner.present_name) return true;
       if (config::names_customer(user.with, partner.tenant) &&
           config::names_customer(partner.with, user.tenant))
         return true;
@@ -249,6 +250,7 @@ std::string SharedTarget::holders() const {
 std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
   std::map<std::string, SharedTarget> all;
   for (const auto& [site, identities] : fleet) {
+    const config::TenantNames names = names_in(identities);
     for (const Json& customer : customers_in(identities)) {
       const std::string name = customer.value("name", "");
       const Json shared_with = customer.value("shared_with", Json::object());
@@ -258,6 +260,7 @@ std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
         entry.users[site].try_emplace(
             name, SharedTarget::User{
                       .tenant = customer.value("tenant", name),
+                      .present_name = names.present(customer.value("tenant", name)),
                       .with = shared_with.value(target, std::vector<std::string>()),
                       .is_in_extranet = extranets.contains(target) || !identities.contains("has_tenants"),
                       .lists_extranet = extranets.contains(target)});

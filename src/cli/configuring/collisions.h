@@ -20,6 +20,7 @@ void find_public_overlaps(const Identities& fleet, std::set<std::string>& found)
 struct SharedTarget {
   struct User {
     std::string tenant;
+    std::string present_name;  // of that tenant, in its site
     std::vector<std::string> with;
     bool is_in_extranet = false;  // or will be, once its site is upgraded from format 4
     bool lists_extranet = false;

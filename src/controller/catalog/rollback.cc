@@ -62,10 +62,9 @@ void keep_switch(const Switched& switched, const Cell& cell, UndoRecord& undo) {
 // Of the config just before `undone`, as much as the rollback is judged by. If that is no longer kept, only
 // today's config can excuse a problem.
 UndoRecord config_before(const History& history, const RevisionRecord& undone, const Extent& extent) {
-  Extent wider = extent;
-  wider.has_site = true;
-  auto undo = history.undo_to(Revision{raw(undone.revision) - 1},
-                              extent.has_site ? std::nullopt : std::optional(std::move(wider)));
+  std::optional<Extent> wider;
+  if (!extent.has_site) wider = Extent{extent.customers, true};
+  auto undo = history.undo_to(Revision{raw(undone.revision) - 1}, wider);
   return undo ? *std::move(undo) : UndoRecord{};
 }
 
