@@ -819,7 +819,7 @@ components:
           items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
         has_tenants: {type: boolean, description: "Absent from a site of format 4, whose routes name no tenant"}
         tenant_names: {type: object, additionalProperties: *text, description: "What renamed tenants are called, by their first names. The other keys have first names"}
-        tenants_named: {type: array, items: *text, description: "Every name and pattern in a `tenant`, a `with` or a `tenants`"}
+        tenant_lists: {type: array, items: *names, description: "Each distinct `with` and `tenants`"}
         held_numbering: *numbering
         reserved: {type: array, description: Public prefixes that clients are comparing with the other sites', items: {type: object, properties: {name: *text, tenant: *text, public_prefixes: *names}}}
         held:

@@ -24,7 +24,7 @@ The customers that show the name are still stored again, unchanged. Otherwise `b
 
 - **A stranger takes the old name.** It is refused. A hidden id for the stranger would have to be agreed between sites, and a file that is out of date would reject the wrong party. So in a list the old name goes on meaning the renamed tenant.
 - **Patterns** are matched by hosts, and so by first names. One that is written for a present name is stored with that tenant's first name beside it. A renaming into a stored pattern is refused: else printing the config and applying it would change what is matched.
-- **Joined sites** need not rename together. But a site that has never had the tenant would take the new name for a first one. `perch apply` therefore asks the other sites when a file has a name that its site has not heard, and passes `first_names`. A client of the API that does not gets a parted VPN, which `perch check` finds.
+- **Joined sites** need not rename together. But a site that has never had the tenant would take the new name for a first one. `perch apply` therefore asks the other sites when a file has a new tenant, or a new list with a tenant that has no customer there, and passes `first_names`. A client of the API that does not gets a parted VPN, which `perch check` finds.
 - **A stranger has the old name in another site.** Its routes look like the renamed tenant's, and only `perch` can keep it off that one's targets. So a renaming no longer parts two parties that share a name by mistake.
 - **A merger** was meant to be a sale. But a buyer waits 120 s for the seller's targets, and its rollback as long again, where the command promises no reset. So the customers pass in place, and all else is as in a sale: no hold moves, and no term is rewritten. The record that this needs also lets a renaming of 0.3.0 be undone in place.
 - **Going back to 0.3.0.** That release could skip the table. But it would drop it with its first change, and files with the new names would then sell the customers, and reject nobody. So the table takes format 7. Rename back first, which disturbs nothing.

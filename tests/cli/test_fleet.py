@@ -202,6 +202,19 @@ def test_sites_agree_on_a_renamed_tenant(perch, write, fleet):
     perch("--site", "site-0", "apply", "-f", office("lender-0", "lender"))
     assert "tenant lender renamed summit" in perch("--site", "site-0", "rename-tenant", "lender", "summit").stdout
     assert "lender has been renamed" in perch("--site", "site-1", "apply", "-f", office("lender-1", "lender"), exits=1).stderr
+    def rejecting(*tenants):
+        policy = {"name": "whose", "terms": [{"match": {"tenants": tenants}, "action": "reject"}]}
+        return write(customer("filter", 939002, policies=[policy]))
+
+    perch("--site", "site-0", "apply", "-f", write(customer("guest", 939003)))
+    perch("--site", "site-1", "apply", "-f", rejecting("guest", "visitor"))
+    perch("--site", "site-0", "rename-tenant", "guest", "visitor")
+    assert "tenant guest renamed visitor" in perch("--site", "site-1", "apply", "-f", rejecting("visitor")).stdout
+    perch("--site", "site-2", "apply", "-f", rejecting("visitor"), "--unchecked")
+    assert "in site-2 misses tenant visitor" in perch("check", exits=1).stdout
+    for name in "site-0/guest", "site-1/filter", "site-2/filter":
+        perch("delete", "customer", name)
+
     perch("--site", "site-1", "apply", "-f", write(customer("lender", 939001)))
     namesake = write(customer("lender", 939001, vpn=vpn("64500:4949")))
     assert "would be shared by" in perch("--site", "site-1", "apply", "-f", namesake, exits=2).stderr

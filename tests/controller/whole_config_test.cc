@@ -325,6 +325,23 @@ TEST_F(NewTenantName, MakesAFileFromBeforeAConflict) {
               HasSubstr("customer service was changed"));
 }
 
+TEST_F(NewTenantName, ThatIsTakenBackMakesAFileThatHasItAConflict) {
+  Json site = site_config();
+  site["shared"]["policies"] = Json::array({{{"name", "partners"}, {"terms", {rejecting("guest")}}}});
+  accept(store({{"site", site}, {"customers", {in_vpn("office", "guest", "1:1")}}}));
+  const Json renaming = accept(rename("guest", "visitor"));
+  const Json before = accept(apply({service({rejecting("visitor"), anybodys})}));
+  site = get("/v1/site")["config"];
+  const Json customer = config_of("service");
+  accept(roll_back({{"only", renaming}}));
+  replace_leader();
+  EXPECT_THAT(store({{"based_on", before}, {"site", site}}, "force=false").message(),
+              HasSubstr("the site was changed"));
+  EXPECT_THAT(store({{"based_on", before}, {"customers", {customer}}}, "force=false").message(),
+              HasSubstr("customer service was changed"));
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NewTenantName, IsInABackupAndKeepsEarlierReleasesOutUntilItIsTakenBack) {
   accept(apply({in_vpn("head", "bank", "1:1")}));
   stop_a_follower();

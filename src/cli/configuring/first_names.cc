@@ -1,6 +1,7 @@
 #include "cli/configuring/first_names.h"
 
 #include "config/route_targets.h"
+#include "config/tenant_lists.h"
 
 namespace perch::cli {
 namespace {
@@ -28,6 +29,22 @@ Names tenants_named_in(const config::Document& document) {
   return named;
 }
 
+// As one may that was written past `perch`, or before the renaming.
+void find_lists_that_miss(const std::string& first, const std::string& present, const Identities& fleet,
+                          std::set<std::string>& found) {
+  for (const auto& [site, identities] : fleet) {
+    const auto lists = identities.find("tenant_lists");
+    if (lists == identities.end()) continue;
+    for (const std::vector<std::string> list : *lists) {
+      if (!config::names_customer(list, present) || config::names_customer(list, first)) continue;
+      found.insert(
+          fmt::format("a `with` or `tenants` in {0} misses tenant {1}, whose routes carry the name {2}; add "
+                      "{2} to it",
+                      site, present, first));
+    }
+  }
+}
+
 }  // namespace
 
 config::TenantNames names_in(const Json& identities) {
@@ -35,15 +52,26 @@ config::TenantNames names_in(const Json& identities) {
 }
 
 bool names_a_newcomer(const config::Document& document, const Json& identities) {
-  if (!identities.contains("tenants_named")) return false;
-  Names known = identities.at("tenants_named");
-  // A customer that is its own tenant is compared as soon as it has a target or a prefix.
-  for (const config::Customer& customer : document.customers) {
-    if (customer.tenant.empty()) known.insert(customer.name);
-  }
+  if (document.backup || !identities.contains("tenant_lists")) return false;
   const config::TenantNames names = names_in(identities);
-  return std::ranges::any_of(tenants_named_in(document),
-                             [&](const std::string& name) { return !known.contains(names.first(name)); });
+  const auto stored = names.stored(document);
+  if (!stored) return false;  // the site will say what is wrong
+  const Names own = tenants_with_customers(identities);
+  const auto is_foreign = [&](const std::string& name) {
+    return !name.empty() && name != "*" && !own.contains(name) && !names.table().contains(name);
+  };
+  config::TenantLists lists;
+  if (stored->site) config::add_tenant_lists(stored->site->shared, lists);
+  for (const config::Customer& customer : stored->customers) {
+    // One that is its own tenant is compared as soon as it has a target or a prefix.
+    if (is_foreign(customer.tenant)) return true;
+    config::add_tenant_lists(customer, lists);
+  }
+  // A list that only loses a name counts too, as that may be the one which a tenant's routes carry.
+  const config::TenantLists known = identities.at("tenant_lists");
+  return std::ranges::any_of(lists, [&](const std::vector<std::string>& list) {
+    return !known.contains(list) && std::ranges::any_of(list, is_foreign);
+  });
 }
 
 config::TenantNames::Table renamings_for(const config::Document& document, const std::string& site,
@@ -96,10 +124,12 @@ std::string first_names_argument(const config::TenantNames::Table& table) {
 
 void find_namesakes(const Identities& fleet, std::set<std::string>& found) {
   std::map<std::string, std::pair<std::string, std::string>> bearers;  // a site and a first name, by name
+  config::TenantNames::Table renamed;
   for (const auto& [site, identities] : fleet) {
     const config::TenantNames names = names_in(identities);
     for (const std::string& first : tenants_with_customers(identities)) {
       const std::string& name = names.present(first);
+      if (name != first) renamed[first] = name;
       const auto& [other, others_first] = bearers.try_emplace(name, site, first).first->second;
       if (others_first == first) continue;
       found.insert(
@@ -109,6 +139,7 @@ void find_namesakes(const Identities& fleet, std::set<std::string>& found) {
                       name, others_first, other, first, site, first == name ? site : other));
     }
   }
+  for (const auto& [first, present] : renamed) find_lists_that_miss(first, present, fleet, found);
 }
 
 }  // namespace perch::cli

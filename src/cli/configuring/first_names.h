@@ -11,7 +11,8 @@ namespace perch::cli {
 // Of one site, from what GET /v1/identities gives.
 config::TenantNames names_in(const Json& identities);
 
-// Whether the document writes a tenant's name that the site has never heard of, and so another may have.
+// Whether the document says something new of a tenant that has no customer in the site, and so may have been
+// renamed in another.
 bool names_a_newcomer(const config::Document& document, const Json& identities);
 
 // The other sites' renamings that `site` must know to read the document as they would.
@@ -25,7 +26,8 @@ std::optional<std::string> first_name_elsewhere(const std::string& name, const s
 // As the API's argument `first_names`.
 std::string first_names_argument(const config::TenantNames::Table& table);
 
-// Adds a sentence for each name that is another tenant's in one site than in another.
+// Adds a sentence for each name that is another tenant's in one site than in another, or that a list there
+// takes for one.
 void find_namesakes(const Identities& fleet, std::set<std::string>& found);
 
 }  // namespace perch::cli

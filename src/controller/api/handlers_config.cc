@@ -4,6 +4,7 @@
 
 #include "config/one_line.h"
 #include "config/secrets.h"
+#include "config/tenant_lists.h"
 #include "config/text.h"
 #include "controller/api/backup.h"
 #include "controller/api/handlers.h"
@@ -372,13 +373,13 @@ Answer list_identities(const Call& call) {
         Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
         if (!reserved.empty()) view["reserved"] = reserved;
         if (site) view["numbering"] = numbering_view(*site);
-        std::set<std::string> named;
-        if (site) config::add_tenants_named(site->shared, named);
+        config::TenantLists lists;
+        if (site) config::add_tenant_lists(site->shared, lists);
         for (const auto& [id, record] : records) {
           view["customers"].push_back(identity_view(record->config));
-          config::add_tenants_named(record->config, named);
+          config::add_tenant_lists(record->config, lists);
         }
-        view.update({{"tenants_named", named}, {"tenant_names", names->table()}});
+        view.update({{"tenant_lists", lists}, {"tenant_names", names->table()}});
         for (const auto& find_changes : on_trial) {
           const Changes changes = find_changes().value_or(Changes{});
           if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);

@@ -56,6 +56,27 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
   return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
 }
 
+bool shows_any(const config::Shared& shared, const std::vector<NewName>& names) {
+  if (names.empty()) return false;
+  std::set<std::string> named;
+  config::add_tenants_named(shared, named);
+  return std::ranges::any_of(names, [&](const NewName& name) { return named.contains(name.tenant); });
+}
+
+// For those that the edit does not list, as when they were written between a renaming and its rollback.
+void revise_those_shown_anew(Cell& cell, const config::TenantNames& former, Revision revision) {
+  for (const auto& [name, id] : cell.ids) {
+    Customer& customer = cell.customers.at(id);
+    if (customer.stored->revision == revision || cell.tenant_names->is_shown_alike(customer.config(), former))
+      continue;
+    const auto record = std::make_shared<CustomerRecord>(*customer.stored);
+    record->revision = revision;
+    customer.stored = record;
+    cell.ledger.put(keys::customer(id), *record);
+    cell.publish(customer);
+  }
+}
+
 }  // namespace
 
 Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens,
@@ -456,13 +477,16 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   for (const auto& [customer, next] : givers_in(plan))
     vacated_.note(*customer, next, plan.site.get(), revision_);
   cell_.site = plan.site;
-  cell_.tenant_names = plan.names;
-  if (plan.changes_site) cell_.site_revision = revision_;
+  const auto former_names = std::exchange(cell_.tenant_names, plan.names);
+  // Whatever shows a name that has changed gets this revision, so that a file from before is a conflict.
+  const bool revises_site = plan.changes_site || (plan.site && shows_any(plan.site->shared, plan.new_names));
+  if (revises_site) cell_.site_revision = revision_;
   for (const Change& change : plan.changes) last_id_ = std::max(last_id_, change.id);
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
   if (plan.changes_site) refill_templates();
-  store_catalog(plan.changes_site);
+  if (!plan.new_names.empty()) revise_those_shown_anew(cell_, *former_names, revision_);
+  store_catalog(revises_site);
   const bool has_heirs = edit.replaces || std::ranges::any_of(plan.changes, &Change::replaced);
   has_heirs || vacated_.holds_unknown() ? vacated_.hold_back_heirs() : vacated_.review_heirs();
 }
