@@ -34,7 +34,6 @@ A trial's way back was rehearsed as a rollback, and so was excused too. That gav
 
 A way back [no longer waits](bugs/way-back-waits-for-a-controller.md) for a silent controller or for the sessions of a pair of borders, and the rehearsal now includes the site's size.
 It still waits for gates to let a VNI go, and for a node that lacks the format: the leader tries a lapse again each second.
-A rollback or a lapse that gives the site a reflector again is not held to the retired targets.
 
 ## Cost
 

@@ -212,6 +212,7 @@ def test_sites_agree_on_a_renamed_tenant(perch, write, fleet):
     assert "tenant guest renamed visitor" in perch("--site", "site-1", "apply", "-f", rejecting("visitor")).stdout
     perch("--site", "site-2", "apply", "-f", rejecting("visitor"), "--unchecked")
     assert "in site-2 misses tenant visitor" in perch("check", exits=1).stdout
+    assert "in site-1 has visitor and not summit" in perch("--site", "site-0", "rename-tenant", "visitor", "summit", exits=1).stderr
     for name in "site-0/guest", "site-1/filter", "site-2/filter":
         perch("delete", "customer", name)
 

@@ -216,6 +216,20 @@ TEST_F(Holds, NorDoesAVpnThatOnlyImportsFromOtherPesGetIt) {
   expect_held(apply({in_vpn("shop", "1:7")}), "1:7 was customer bank's");
 }
 
+TEST_F(Holds, NorDoesAReflectorThatComesBackExposeIt) {
+  const Json alone = get("/v1/config")["site"];
+  Json joined = alone;
+  joined["borders"]["peers"] = Json::parse(R"([{"address": "100.64.0.9"}])");
+  accept(call("POST", "/v1/apply", {{"site", joined}, {"customers", {in_vpn("bank", "1:7")}}}));
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(130s);
+  const Json trial = accept(call("POST", "/v1/apply?confirm_within_s=60", {{"site", alone}}));
+  expect_held(apply({in_vpn("florist", "1:7")}), "1:7 was customer bank's");
+  accept(call("POST", "/v1/confirm", {{"revision", trial}}));
+  accept(apply({in_vpn("florist", "1:7")}));
+  expect_held(call("POST", "/v1/rollback", {{"only", trial}}), "1:7 was customer bank's");
+}
+
 TEST_F(Holds, ABuyerWithPartnersWaitsForTheSellersAddress) {
   const auto office = [](const char* tenant) {
     Json customer = of_tenant(tenant, in_vpn("office", "1:7"));

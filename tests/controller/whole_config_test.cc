@@ -397,6 +397,14 @@ TEST_F(NewTenantName, ThatIsAnothersEscapesNoTermNowOrAfterATrial) {
   accept(rename("guest", "florist"));
 }
 
+TEST_F(NewTenantName, ThatIsAnothersStaysInARejectingTermWhileItIsOnTrial) {
+  accept(apply({in_vpn("office", "guest", "1:1"), in_vpn("shop", "florist", "1:2")}));
+  accept(rename("guest", "florist", "confirm_within_s=60"));
+  EXPECT_THAT(apply({service({rejecting("florist"), anybodys})}).message(),
+              HasSubstr("would not reject guest"));
+  accept(apply({service({anybodys})}));
+}
+
 // ---- Edits at random
 
 // Whatever is stored, a new site would accept too. Every trial ends. A renaming changes nothing that is

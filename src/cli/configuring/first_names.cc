@@ -115,6 +115,23 @@ std::optional<std::string> first_name_elsewhere(const std::string& name, const s
   return found;
 }
 
+std::optional<std::string> find_site_that_misses_merger(const std::string& from, const std::string& to,
+                                                        const std::string& site, const Identities& fleet) {
+  const config::TenantNames names = names_in(fleet.at(site));
+  const Names own = tenants_with_customers(fleet.at(site));
+  const std::string& tenant = names.first(from);
+  std::optional<std::string> bearer = first_name_elsewhere(to, site, fleet);
+  if (!bearer && own.contains(names.first(to))) bearer = names.first(to);
+  if (!bearer || !own.contains(tenant)) return std::nullopt;
+  for (const auto& [other, identities] : fleet) {
+    if (other == site) continue;
+    for (const std::vector<std::string>& list : identities.value("tenant_lists", config::TenantLists())) {
+      if (config::names_customer(list, tenant) && !config::names_customer(list, *bearer)) return other;
+    }
+  }
+  return std::nullopt;
+}
+
 std::string first_names_argument(const config::TenantNames::Table& table) {
   std::string text;
   for (const auto& [first, present] : table)

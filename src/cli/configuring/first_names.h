@@ -23,6 +23,10 @@ config::TenantNames::Table renamings_for(const config::Document& document, const
 std::optional<std::string> first_name_elsewhere(const std::string& name, const std::string& site,
                                                 const Identities& fleet);
 
+// If `to` is another tenant's name: another site with a list that covers `from` and not that tenant.
+std::optional<std::string> find_site_that_misses_merger(const std::string& from, const std::string& to,
+                                                        const std::string& site, const Identities& fleet);
+
 // As the API's argument `first_names`.
 std::string first_names_argument(const config::TenantNames::Table& table);
 

@@ -315,6 +315,13 @@ std::optional<std::string> find_first_name(const Arguments& arguments, const std
             "ahead{}",
             answers.excuses());
   }
+  if (const auto other = find_site_that_misses_merger(arguments.name, arguments.new_name, site, all)) {
+    give_up(Cause::failed,
+            "{1} is another tenant's name, so the two would merge, but a `with` or `tenants` in {2} has {0} "
+            "and not {1}; "
+            "have it name both first, or give --unchecked",
+            arguments.name, arguments.new_name, *other);
+  }
   return first_name_elsewhere(arguments.new_name, site, all);
 }
 

@@ -390,12 +390,15 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   const bool returns = edit.document->backup.has_value();
   if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
-  for (const auto& [customer, next] : plan.changes_site ? givers_in(plan) : std::vector<Giver>()) {
-    if (next != nullptr) takers.push_back({&customer->config(), next});
+  // Targets are retired for the sake of a customer that returns, so that one is not held to it. But a site
+  // that returns alone must not expose those who have come since. A trial's has been rehearsed.
+  if (returns) takers.clear();
+  const bool may_expose = plan.changes_site && (!returns || edit.former);
+  for (const auto& [customer, next] : may_expose ? givers_in(plan) : std::vector<Giver>()) {
+    if (next == &customer->config() || (next != nullptr && !returns))
+      takers.push_back({&customer->config(), next});
   }
-  // Targets are retired for the sake of a customer that returns, so that one is not held to it.
-  if (const auto conflict =
-          returns ? std::nullopt : vacated_.retired_targets().check(takers, cell_, plan.site.get()))
+  if (const auto conflict = vacated_.retired_targets().check(takers, cell_, plan.site.get()))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {

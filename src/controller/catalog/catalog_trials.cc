@@ -21,6 +21,34 @@ bool overlaps(const Edit& edit, const RevisionRecord& revision) {
   return named.meets(revision) || (edit.prunes && !Extent::of(revision).customers.empty());
 }
 
+// The customers that take a route target, or show theirs to other PEs, as if they were new.
+std::vector<CustomerEdit> takers_among(const std::vector<CustomerEdit>& edits) {
+  std::vector<CustomerEdit> takers;
+  for (const auto& [before, after] : edits) {
+    if (after != nullptr && (before == nullptr || before->vpn.external != after->vpn.external ||
+                             config::targets_used_by(*before) != config::targets_used_by(*after)))
+      takers.push_back({nullptr, after});
+  }
+  return takers;
+}
+
+// Once a merger has lapsed, its customers have their former tenant again, which such a term would let pass.
+std::optional<config::Problem> find_term_that_forgets(const std::vector<config::Policy>& policies,
+                                                      const RevisionRecord& trial) {
+  for (const config::Policy& policy : policies) {
+    for (const config::Term& term : policy.terms) {
+      for (const Renaming& merged : trial.renamings) {
+        if (term.action == config::Action::reject && config::names_customer(term.match.tenants, merged.to) &&
+            !config::names_customer(term.match.tenants, merged.from)) {
+          return config::Problem{"", fmt::format("policy {} rejects {}, but would not reject {}", policy.name,
+                                                 merged.to, merged.from)};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // Only a final rollback may end a trial: one that lapsed would bring the unconfirmed config back for good. An
@@ -105,7 +133,21 @@ std::optional<config::Problem> Catalog::check_way_back(const std::vector<Revisio
   if (!problem) {
     if (const auto growth = size_.check(rehearsed->customer_edits()); !growth) problem = growth.error();
   }
-  return problem ? std::optional(with_customers_name(back, *problem)) : std::nullopt;
+  if (problem) return with_customers_name(back, *problem);
+  if (const auto conflict = rehearsed->changes_site
+                                ? vacated_.retired_targets().check(takers_among(plan.customer_edits()), cell_,
+                                                                   rehearsed->site.get())
+                                : std::nullopt)
+    return conflict->problem.under(conflict->customer->name);
+  for (const Revision trial : trials) {
+    const RevisionRecord& record = *history_.find(trial);
+    if (plan.changes_site && plan.site) problem = find_term_that_forgets(plan.site->shared.policies, record);
+    for (const Change& change : plan.changes) {
+      if (!problem) problem = find_term_that_forgets(change.record->config.policies, record);
+    }
+    if (problem) return problem;
+  }
+  return std::nullopt;
 }
 
 PairNumber Catalog::pairs_that_outlast_trials(const Plan& plan) const {
