@@ -14,8 +14,9 @@ class GoldenRecords : public OperationsTest {
  protected:
   using OperationsTest::OperationsTest;
 
-  Buffer store_a_site() {
+  Buffer store_a_site(const std::function<void()>& configure = [] {}) {
     start_customers();
+    configure();
     drain({"host-1"});
     EXPECT_TRUE(becomes("nodes/host-1", "/drain/state", "done"));
     Records records;
@@ -43,6 +44,28 @@ TEST_F(GoldenRecords, AreReadWhole) {
   EXPECT_FALSE(config::validate(stored->catalog.site.value()));
   EXPECT_EQ(stored->nodes.at("host-1").drain, controller::DrainMark::keep_protection);
   EXPECT_TRUE(stored->revisions.contains(stored->catalog.revision));
+}
+
+TEST_F(GoldenRecords, OfARenamedTenantAndASitesOwnRdsAreReadWhole) {
+  const auto configure = [this] {
+    Json config = call("GET", "site")["config"];
+    config["own_rds"] = {"64500:100-199"};
+    config["core"]["other_sandboxes"] = {"100.65.128.0/17"};
+    call("POST", "apply", {{"site", config}, {"customers", {{{"name", "office"}, {"tenant", "bank"}}}}});
+    call("POST", "tenants/bank/rename", {{"to", "trust"}});
+  };
+  const auto records = load<Records>(test::golden_file("7.etcd", [&] { return store_a_site(configure); }));
+  ASSERT_TRUE(records);
+  controller::Listing listing;
+  for (const auto& [key, value] : records.value()) listing.entries.push_back({key, value});
+
+  const auto stored = controller::decode_state(listing);
+  ASSERT_TRUE(stored) << stored.error().message << ": " << test::kAdvice;
+  EXPECT_EQ(controller::unpack(records.value().at(controller::keys::kCatalog))->format, kIdentityFormat);
+  EXPECT_EQ(stored->catalog.tenant_names, (Records{{"bank", "trust"}}));
+  EXPECT_EQ(stored->catalog.site.value().own_rds.size(), 1U);
+  EXPECT_EQ(stored->catalog.site.value().core.other_sandboxes.size(), 1U);
+  EXPECT_EQ(stored->revisions.at(stored->catalog.revision).new_names.size(), 1U);
 }
 
 class GoldenRecordsOfPairs : public GoldenRecords {
