@@ -69,7 +69,7 @@ release from which no present build upgrades.
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](restored-customer-leaves-no-hold.md) | fixed |
-| QC12 | [With no host, one partner's payload reached another, inside the gate's ICMP error](gates-error-reaches-another-partner.md) | fixed |
+| QC12, QC13 | [With no host, one partner's payload reached another, inside the gate's ICMP error](gates-error-reaches-another-partner.md) | fixed |
 | QC15 | [An ASBR's frames were taken under a customer's Internet label too](asbr-sends-under-the-public-label.md) | fixed |
 | QD8 | [One customer's rollback stored config that an apply is refused](rollback-brings-a-neighbour-into-our-as.md) | fixed |
 | QI2 | [A rollback or a lapsed trial gave one prefix to two partners of a service](rollback-gives-a-prefix-to-two-partners.md) | fixed |
@@ -77,10 +77,16 @@ release from which no present build upgrades.
 | QI4 | [A trial that lapsed after a renaming brought back the old name](lapsed-trial-forgets-a-renaming.md) | fixed |
 | QI5 | [A stranger without `vpn.external` was given a retired target, and met the former user's offices on other PEs](retired-target-goes-to-an-importer.md) | fixed |
 | QI6 | [A buyer that kept the seller's address could send into the seller's service for 120 s](buyer-inherits-a-known-pe.md) | fixed |
+| QI7 | [A customer that changes VPN and circuit in one revision gets the former VPN's packets from a PE that serves both](pe-of-both-vpns-sends-to-the-buyer.md) | open |
 | QI8 | [A lapsed sale switched the seller's disabled circuit on](lapsed-sale-enables-the-sellers-circuit.md) | fixed |
 | QI9 | [After a merger was rolled back, the other tenant had the first one's held targets](undone-merger-leaves-the-holds.md) | fixed |
 | QJ6 | [Two applies at once gave one public prefix to two tenants](two-applies-give-out-one-prefix.md) | fixed |
 | QM5 | [A backup dropped holds and records to fit a size](backup-drops-holds-to-fit.md) | fixed |
+| QR5 | [In a recovery, a new circuit's packets reach the VPN that the same revision takes away](new-circuit-in-a-recovery-reaches-the-former-vpn.md) | open |
+| RG1 | [A site was not told of a renaming if it had the new name in a list already](other-site-misses-a-renaming.md) | fixed |
+| RG2 | [A file with `based_on` outlived the rollback of a renaming, and then let a rejected tenant in](file-outlives-a-renaming.md) | fixed |
+| RG6 | [A merger let a rejected tenant in, in another site or when its trial lapsed](merger-lets-a-rejected-tenant-in.md) | fixed |
+| RG7 | [A lapse brought a reflector back, and a stranger met a retired target's offices](lapse-exposes-a-retired-target.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](election-before-a-restore.md) | fixed |
 | SG1 | [A site passes packets between an ASBR and customers that are not `external`](site-passes-an-asbrs-packets-on.md) | fixed |
 | SG2 | [An answer to a forged source reaches a stranger behind another ASBR](answer-goes-by-another-asbr.md) | fixed |
@@ -146,6 +152,8 @@ release from which no present build upgrades.
 | QO7 | [An admin's `perch confirm` that came too late kept another token's trial](late-confirmation-keeps-anothers-trial.md) | fixed |
 | QO11 | [One site's folder, applied with `--prune`, deleted another site's customers](folder-prunes-another-site.md) | fixed |
 | QO15 | [Undoing a customer's deletion in one site deleted its namesake in another](rollback-hits-a-namesake.md) | fixed |
+| QU1 | [One slow controller of three leaves the site without a leader, and changes are refused](one-slow-controller-leaves-no-leader.md) | open |
+| RE4 | [Checking 1,000 services that share two long prefix lists took seconds of the leader](shared-lists-are-read-for-each-service.md) | fixed |
 | RF1 | [Two good controllers of three did not regain a quorum while the third was down](majority-waits-for-the-dead-controller.md) | fixed |
 | S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](sole-survivor.md) | fixed |
 | S2 | [A site whose config took over a second to load never had a leader again](slow-load.md) | fixed |
@@ -208,6 +216,7 @@ release from which no present build upgrades.
 | LC5 | [A customer's token still read it after it had passed to another tenant](former-tenants-token.md) | fixed |
 | QO5 | [A provisioner's renaming changed `site.shared`, and it could not undo that](provisioner-changes-a-shared-policy.md) | fixed |
 | QO8 | [The token of a deleted or sold customer was listed as valid](deleted-customers-token-is-valid.md) | fixed |
+| RD6 | [`perch revoke` said that admin.yaml had the list, and had left it out](revocation-misses-a-renamed-context.md) | fixed |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](etcd-misses-a-revocation.md) | fixed |
@@ -290,6 +299,7 @@ release from which no present build upgrades.
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](two-hosts-stall.md) | fixed |
 | QJ7 | [One route of an ASBR crashed hosts, if it kept coming with other route targets](asbrs-targets-crash-hosts.md) | fixed |
 | QK3 | [After a ping in a recovery, one /24 lost most of its packets, and they could crash the gate](ping-poisons-the-route-cache.md) | fixed |
+| QL1 | [A customer with 1,000 QinQ circuits has no BGP for 108 s after it loses both hosts](hub-stays-down-after-losing-both-hosts.md) | open |
 | RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](owner-standby-and-leader.md) | fixed |
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](no-owner-and-no-withdrawal.md) | open |
 | RU2 | [With three racks and uneven load, gates move to and fro every second](relieved-gate-is-sent-back.md) | fixed |
@@ -560,8 +570,37 @@ release from which no present build upgrades.
 | PX7 | [A border drops the fragments of another site or of a reflector, and never gets its table](fragments-to-a-border.md) | fixed |
 | PX9 | [BFD changes its timers with no Poll Sequence, if the Final of its handshake comes late](final-of-an-earlier-poll.md) | fixed |
 | PX10 | [With a hold time of 3 s, KEEPALIVEs go out more often than once a second](keepalives-faster-than-one-a-second.md) | fixed |
+| QC1 | [An ASBR that has restarted is sent packets under its old labels](returning-asbr-gets-packets-under-old-labels.md) | open |
+| QC2 | [Taking one of two ASBRs out of the config loses its flows for seconds](removing-an-asbr-loses-packets.md) | open |
+| QC3 | [A route that an ASBR has withdrawn is used for 110 s, if one border has lost that ASBR](withdrawn-route-stays-if-one-border-lost-the-asbr.md) | open |
+| QC4 | [With no host, a harmless term in a chain of policies ends all of a router's last routes](change-of-a-chain-ends-all-last-routes.md) | open |
+| QC5 | [With no host, the gate ends a live router's BFD if a neighbour with its address is shut down](disabled-neighbour-ends-anothers-bfd.md) | open |
+| QC8 | [Any change of the site lets in an ASBR that `retry_s: 0` holds down](site-change-releases-an-asbr-over-its-limit.md) | open |
+| QC9, QP5 | [A customer's MED is passed on to the MPLS core](customers-med-reaches-the-asbr.md) | open |
+| QC11 | [A hub's aggregate discards the packets between its spokes](hubs-aggregate-discards-packets-between-spokes.md) | open |
+| QC14 | [With no host, shutting down an unused ASBR ends the last routes by every PE](shutting-down-one-asbr-ends-all-last-routes.md) | open |
 | QD1 | [A renaming parted a VPN while one office's hosts heard no controller](renaming-parts-a-vpn-whose-host-is-cut-off.md) | fixed |
+| QD2, QP3 | [An aggregate draws traffic to a line that is drained, a backup or dead](aggregate-ignores-the-state-of-its-line.md) | open |
+| QD6 | [An ASBR that `max_prefix` has shut out stays out after its limit is raised](higher-limit-leaves-an-asbr-down.md) | open |
+| QD11 | [A withdrawn route stays in use while a change of pair is being taken back](dead-route-outlasts-a-move-taken-back.md) | open |
+| QD12 | [After `bfd` is taken off a neighbour, its dead router keeps a static route's packets until the hold time ends](removed-bfd-hides-a-dead-next-hop.md) | open |
+| QD13 | [A third ASBR, of other VPNs, keeps packets on an ASBR that has lost both its sessions](packets-stay-on-a-lost-asbr.md) | open |
+| QF6 | [When both borders of a full site are lost, live routes are withdrawn](both-borders-lost-withdraws-live-routes.md) | open |
 | QI1 | [Renaming a tenant lost packets for as long as its routes took to be sent again](renaming-withdraws-a-large-vpn.md) | fixed |
+| QJ1 | [A dead site's routes stay for about 150 s, if the living site's hosts restart meanwhile](dead-sites-routes-outlast-a-restart.md) | open |
+| QK4 | [The kernel reorders the flows of a router that sends by two switches](kernel-reorders-what-comes-by-two-switches.md) | open |
+| QL3 | [In a recovery, a hub with over 64 offices sends to a dead router for 75 s](hub-sends-to-a-dead-router.md) | open |
+| QM2 | [A customer cannot reach its live stations past the 4,096th on a circuit, or the 8,192nd in all](stations-past-the-4096th-are-dark.md) | open |
+| QM3 | [When a border restarts, a hub loses the live routes of every branch past the 4,096th](lost-border-takes-routes-past-4096-rds.md) | open |
+| QM4 | [After routes of over 1,024 RDs are withdrawn, other RDs' new routes take 10 s, and a border's restart withdraws their live ones](flap-of-1024-rds-costs-other-routes.md) | open |
+| QP1 | [A router with a small send buffer needs 12 s for a table that takes 0.3 s](table-waits-for-ticks.md) | open |
+| QP2, RA4 | [A border's peer without graceful restart is never in step if it sends an UPDATE every few seconds](busy-peer-is-never-in-step.md) | open |
+| QP4 | [An aggregate discards the packets of a router in long-lived graceful restart](aggregate-discards-a-stale-routes-packets.md) | open |
+| QP8 | [A packet that leaves an office with a TTL of 5 arrives behind the MPLS core with 253](ttl-grows-across-the-core.md) | open |
+| QR1, QJ2 | [After all hosts restart, an office loses the live routes of one on another pair of borders, or in a joined site](restart-withdraws-the-other-pairs-live-routes.md) | open |
+| QR2, QJ5 | [A customer that loses both hosts as it changes its pair loses all its VPN's routes for a moment](replacement-on-the-next-pair-drops-live-routes.md) | open |
+| QR3 | [A restarted border waits 75 s for a customer that has left its pair, and the backbone keeps that customer's withdrawn routes](border-waits-for-a-customer-that-has-left.md) | open |
+| QR4, QJ5 | [If the hosts restart as a customer changes its pair, the backbone loses that customer's live routes](former-pair-forgets-a-customer-too-early.md) | open |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](feed-index-charged-to-customer.md) | fixed |
@@ -585,17 +624,21 @@ release from which no present build upgrades.
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacked Perch's routes while a replacement rebuilt](minimum-hold-time-loses-old-routes.md) | fixed |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](short-offer-outlasts-its-recovery.md) | fixed |
-| RA1 | [A silent reflector kept a failed office's routes for 113 s, and packets never took its backup line](silent-reflector-keeps-last-routes.md) | fixed |
+| RA1 | [A silent reflector keeps a failed office's routes for 113 s, and packets never take its backup line](silent-reflector-keeps-last-routes.md) | open |
 | RA2 | [A peer that was shut down let a lost reflector outvote every withdrawal for 115 s](shut-down-peer-stops-the-cover.md) | fixed |
 | RA3 | [A lost border's news stayed for 80 s, if its office then withdrew everything](lost-borders-news-outlives-its-rd.md) | fixed |
 | RA5 | [With no host, widening `other_sandboxes` ended a customer's last routes to its whole VPN](wider-pool-ends-last-routes.md) | fixed |
 | RA6 | [A recovery deleted a running pair of borders that had been made anew since the backup](recovery-deletes-a-remade-pair.md) | fixed |
 | RB1 | [A customer's own route around 192.0.0.8 made it drop all that came by a drained Internet gateway](own-route-hides-a-drained-gateway.md) | fixed |
+| RB3 | [A static summary is withdrawn for a moment when one revision turns it into an aggregate](static-summary-flaps-as-it-becomes-an-aggregate.md) | open |
+| RB4 | [A customer that imports only IPv4 drops all that comes by an Internet gateway which is drained only in IPv4](gateway-drained-in-one-family-is-unknown.md) | open |
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](stopping-gate-drops-last-routes.md) | fixed |
+| RE5 | [New customers waited up to a minute for routes that the border held](dead-targets-fill-a-table.md) | fixed |
 | RF2 | [One border's loss can cut off branches that reach each other through a head office, for a second or two](lost-border-pauses-transit.md) | fixed |
 | RF3 | [Turning RPKI on withdrew valid routes, if it had been turned off after its data expired](rpki-remembers-expired-data.md) | fixed |
+| RG3 | [A lost reflector took a PE's live routes with it, if the other reflector had ever carried that RD](lost-reflector-takes-live-routes.md) | fixed |
 | RT1, RT7 | [Floating routes at two PEs flapped for ever, or never gave way to the Internet](floating-routes-flap-or-never-yield.md) | fixed |
 | RT2 | [Routes beyond `max_prefix` are advertised, and cut another office off](prefix-limit-leaks.md) | fixed |
 | RT3 | [An IPv6 loopback on a link-local circuit makes the router drop every route](loopback-becomes-the-next-hop.md) | fixed |
@@ -793,6 +836,11 @@ release from which no present build upgrades.
 | PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](earlier-tc-filter.md) | fixed |
 | PX8b, PX8c | [An earlier tc filter that takes only some packets away from the fast path went unseen](filter-takes-some-switches-from-the-kernel.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](deletion-not-in-effect.md) | fixed |
+| QC6, QP7 | [The status is healthy though all of an ASBR's routes have a reserved label](status-misses-an-asbrs-reserved-label.md) | open |
+| QC7 | [BMP reports an ASBR's routes under an RD of no defined type](bmp-has-an-rd-that-nobody-announced.md) | open |
+| QC10 | [A border lists routes as advertised that it does not send the ASBR](border-lists-routes-that-an-asbr-is-not-sent.md) | open |
+| QD20 | [A change of pair that cannot end is not reported](stuck-change-of-pair-is-not-reported.md) | open |
+| QK2 | [A gate's stall is missing from `perch incidents`, though a customer lost all its packets](outage-of-a-starved-gate-is-no-incident.md) | open |
 | QO6 | [A folder of files that `perch get` had just printed was refused as out of date](fresh-files-conflict-together.md) | fixed |
 | QO10 | [`perch find` missed the descriptions of policies, prefix lists and ACLs](find-misses-descriptions.md) | fixed |
 | QO14 | [Under a leader of 0.2.1, `history --customer` and `find` answered wrongly](earlier-leader-overlooks-a-question.md) | fixed |
@@ -806,11 +854,15 @@ release from which no present build upgrades.
 | QW8 | [Five lesser faults of the page](lesser-faults-of-the-page.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](in-effect-in-a-recovery.md) | fixed |
+| RB2 | [A BMP collector keeps a withdrawn route for as long as its connection lasts](collector-keeps-a-withdrawn-route.md) | open |
 | RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](incidents.md) | fixed |
 | RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](cause-of-a-failover.md) | fixed |
 | RC10 | [A cut-off leader told of revisions and repairs that were never stored](uncommitted-events.md) | fixed |
 | RD4 | [After a recovery, deleting a customer again erased the counts of its first deletion](second-deletion-erases-counts.md) | fixed |
 | RD5 | [A key that was given twice under `<<` was accepted](repeated-key-under-a-merge-key.md) | fixed |
+| RD7 | [After a recovery, `drain --dry-run` says that a node can be drained, and the drain is blocked](dry-run-ignores-a-recovery.md) | open |
+| RD8 | [After a recovery, a deleted customer's counts end when the nodes next restart](recovery-does-not-store-deleted-counts.md) | open |
+| RD9 | [A site that awaits its restore answers a scrape with no customers, and says that none is missing](blank-sites-scrape-misses-nobody.md) | open |
 | RF4 | [Upgrading the controller shrank the outage of a customer that had lost both hosts](upgrade-shrinks-an-outage.md) | fixed |
 | SG6 | [A renamed tenant is refused its own target, once a partner has left it](renamed-tenant-cannot-grow.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](diff-of-bfd-false.md) | fixed |
@@ -938,11 +990,15 @@ release from which no present build upgrades.
 | PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](flooding-switch-blocks-a-drain.md) | fixed |
 | PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](command-restarts-twice.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](switch-misses-new-gate.md) | fixed |
+| QM6 | [A refill of a border's host is undone every second, and `perch refill` can run until its timeout](refill-of-a-borders-host-is-undone.md) | open |
 | QO2 | [A resumed patch took a wave in one site while another repeated its failed check](resume-spreads-a-failed-patch.md) | fixed |
 | QO3 | [`--resume --only io` forgot a failed check, and called the patch finished](resume-for-another-role-forgets.md) | fixed |
 | QO12 | [With `--timeout 0`, a patch began a wave in the last seconds of its window](endless-timeout-fits-any-window.md) | fixed |
 | QO13 | [With over 128 `borders.peers`, the way back to 0.2.1 stopped half way](way-back-with-many-border-peers.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](copy-charged-to-customer.md) | fixed |
+| RD1 | [A resumed patch restarted two controllers of three at once](resume-restarts-two-controllers.md) | fixed |
+| RD2 | [A resumed patch took a rack that was back in service without checking for room](resume-takes-a-rack-without-room.md) | fixed |
+| RD3 | [A failed command did not stop the other sites until its whole wave had ended](failed-command-stops-other-sites-late.md) | fixed |
 | SX14 | [A gate's planned move reordered packets as the kernel took over](kernel-overtakes-user-space.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](flooding-begins-after-move.md) | limit |
 | TP7 | [A change of pair that waits for a border's memory cannot be taken back](move-that-waits-for-memory-stays.md) | open |
@@ -1089,7 +1145,7 @@ release from which no present build upgrades.
 | L12 | [On a slow host, recovery takes two slices for each that all the other customers get](recovery-crowds-out-routing.md) | fixed |
 | L13 | [On a slow host, a session waits a turn for each other busy session of its customer](one-session-a-slice.md) | fixed |
 | L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](faltering-switch-moves-busy-gates.md) | open |
-| LX3 | [A full site starts in 67 s, and a rack's drain at peak stalls packets for 85 ms](night-misses-two-limits.md) | open |
+| LX3, QF8 | [A full site starts in 67 s, and a rack's drain at peak stalls packets for 85 ms](night-misses-two-limits.md) | open |
 | LX5 | [The drain of a gate at peak overloads the other gates for seconds](drain-of-a-gate-overloads-the-others.md) | open |
 | MV1 | [A VPN's cost grows with the square of its members](large-vpn-probes-every-pair.md) | open |
 | NT3 | [Work on tables that no packet needs overloads a gate, and keeps it so](freeing-tables-overloads-a-gate.md) | fixed |
@@ -1099,6 +1155,16 @@ release from which no present build upgrades.
 | OV10 | [A flow can be reordered as its gate's overload begins and ends](overload-changes-a-flows-way.md) | open |
 | PE6 | [Hosts that stalled together for 3 s were failed over as they woke](waking-hosts-are-failed-over.md) | fixed |
 | QD4 | [BFD with Poll set was under no limit, and grew an I/O node's memory](bfd-is-under-no-limit.md) | fixed |
+| QF1 | [In standard VXLAN a full site cannot start without resetting thousands of sessions](standard-vxlan-start-resets-sessions.md) | open |
+| QF3 | [Gates that lose a third of their time at peak reset thousands of sessions](gates-that-lose-time-reset-sessions.md) | open |
+| QF4 | [In standard VXLAN too, slow gates reset sessions, and forward by withdrawn routes](slow-gates-in-standard-vxlan-reset-sessions.md) | open |
+| QF5 | [A rack's loss at peak stops some customers for 4.4 s](rack-lost-at-peak-stops-customers.md) | open |
+| QF7 | [After a blackout a full site takes three minutes to recover](blackout-takes-three-minutes.md) | open |
+| QL2 | [Tables that together do not fit `fast_path_mb` are sent whole again every second, for ever](tables-are-sent-again-for-ever.md) | open |
+| QL4 | [In a site of three racks, busy customers' gates move to and fro twice a second](gate-goes-to-and-fro.md) | open |
+| QL5 | [When two hosts are short of memory, a shadow moves between them 30 times a second](shadow-goes-to-and-fro.md) | open |
+| QM1 | [When one host is short of memory, a shadow moves between two racks 50 times a second](shadow-goes-to-and-fro-between-racks.md) | open |
+| QP6 | [Routes of ASBRs that give each prefix a label take five times the documented memory](label-for-each-prefix-closes-a-session.md) | open |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](best-own-path-for-each-packet.md) | fixed |
 | SM2 | [Half-way through a new table, the leader gave its room to others](plan-shrinks-in-mid-table.md) | fixed |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](memory-jump-blames-next.md) | fixed |
@@ -1150,6 +1216,7 @@ release from which no present build upgrades.
 | ME2 | [The simulator took a true report of flapping for a site that had not recovered](simulator-forgets-that-flaps-are-recalled.md) | fixed |
 | NT6 | [The lab could start no large fleet with borders](labs-labels-meet-a-borders.md) | fixed |
 | PK1 | [The lab's card gave a busy shard only its equal part of each batch](lab-throttles-a-busy-shard.md) | fixed |
+| QF2 | [A start in standard VXLAN may never end, as the lab misses a session to a border](lab-misses-a-session-to-a-border.md) | open |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](audit-convicts-an-absent-routers-withdrawal.md) | fixed |
 | RU1 | [A run fails for too little load after the lab stood still for half a second](lab-drops-the-load-that-it-missed.md) | fixed |

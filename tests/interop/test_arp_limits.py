@@ -9,7 +9,7 @@ from backbone import Backbone
 from routers import Bird
 from world import eventually
 
-pytestmark = pytest.mark.alone  # a stalled node fails over, whatever the router does
+pytestmark = [pytest.mark.alone, pytest.mark.heavy]  # a stalled node fails over, whatever the router does
 
 SECONDS = 12
 
