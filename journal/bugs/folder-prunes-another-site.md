@@ -1,6 +1,6 @@
 # One site's folder, applied with `--prune`, deleted another site's customers
 
-Bug QO11. Fixed. Effect: config.
+Bug QO11, RE1. Fixed. Effect: config.
 
 **Found by** an independent tester, at 2e35e728.
 

@@ -1,6 +1,6 @@
 # An admin's `perch confirm` that came too late kept another token's trial
 
-Bug QO7. Fixed. Effect: config.
+Bug QO7, RE2. Fixed. Effect: config.
 
 **Found by** an independent tester, at 2e35e728.
 

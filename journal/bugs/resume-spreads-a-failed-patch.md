@@ -1,6 +1,6 @@
 # A resumed patch took a wave in one site while another repeated its failed check
 
-Bug QO2. Fixed. Effect: drain.
+Bug QO2, RE6. Fixed. Effect: drain.
 
 **Found by** an independent tester, at 2e35e728.
 
