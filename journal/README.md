@@ -235,6 +235,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [five-scenarios-behind-borders](five-scenarios-behind-borders.md) | Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time. |
 | [large-site](large-site.md) | `large-site.yaml` fails on 32 virtual cores: its sessions alone take half of them, and its packets would take about 40 more. A quarter of it is patched by rack with no reset. |
 | [long-checks-for-0.3](long-checks-for-0.3.md) | All 35 planted faults were caught, and the upgrade and the package passed. One cell of interop failed, and 6 of 31 scenarios on their first run. Two of those led to fixes, and four had too few cores. |
+| [main-job-after-format-7](main-job-after-format-7.md) | `full-site-four-hosts` on one machine of 32 cores, after the fixes to the catalog, the route cache and the borders' targets. |
 | [main-job-after-the-worst-bugs](main-job-after-the-worst-bugs.md) | At 524488c0, `drain-150` passed with borders on three fresh seeds, once beside 180,000 foreign RDs. |
 | [main-job-with-tables-at-the-gate](main-job-with-tables-at-the-gate.md) | Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` failed whenever a gate fell behind once, until diverted senders got its spare time. |
 | [nights-on-32-cores](nights-on-32-cores.md) | `full-site-night` loses nothing in its patch after three changes to how gates work on tables, and still misses two limits. The fleet now starts on one machine. A full site cannot be upgraded live. |

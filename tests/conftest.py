@@ -22,6 +22,8 @@ def pytest_configure(config):
         each = max(len(cores) // worker["workercount"], 1)
         first = int(worker["workerid"].removeprefix("gw")) * each % len(cores)
         os.sched_setaffinity(0, cores[first:first + each])
+    elif worker and os.sched_getscheduler(0) != os.SCHED_IDLE:
+        os.setsid()  # Linux shares the cores among sessions, and a worker runs its test's scripted routers
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -32,6 +34,15 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if any(kinds[-1].scope == "module" for kinds in item._fixtureinfo.name2fixturedefs.values()):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    """A kernel may hold a core while it clears a starting I/O node's tables: for 170 ms at 64 MB in a virtual machine.
+
+    Another test's gate on that core would fail over. So sites that share their cores have small tables if they can."""
+    needs_room = any(item.get_closest_marker(mark) for mark in ("alone", "long", "large_tables"))
+    os.environ["PERCH_FAST_PATH_MB"] = "64" if needs_room else "8"
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -149,8 +149,8 @@ release from which no present build upgrades.
 | OW2, OW3 | [A linked folder, or a variable that was not set, deleted customers](folder-and-empty-variable-delete-customers.md) | fixed |
 | QJ3 | [A file of 147 kB with chains made the leader take 2.3 GB](chains-take-the-leaders-memory.md) | fixed |
 | QJ4 | [Checking one service's file took the site's API away for over a minute](partners-check-stalls-the-leader.md) | fixed |
-| QO7 | [An admin's `perch confirm` that came too late kept another token's trial](late-confirmation-keeps-anothers-trial.md) | fixed |
-| QO11 | [One site's folder, applied with `--prune`, deleted another site's customers](folder-prunes-another-site.md) | fixed |
+| QO7, RE2 | [An admin's `perch confirm` that came too late kept another token's trial](late-confirmation-keeps-anothers-trial.md) | fixed |
+| QO11, RE1 | [One site's folder, applied with `--prune`, deleted another site's customers](folder-prunes-another-site.md) | fixed |
 | QO15 | [Undoing a customer's deletion in one site deleted its namesake in another](rollback-hits-a-namesake.md) | fixed |
 | QU1 | [One slow controller of three leaves the site without a leader, and changes are refused](one-slow-controller-leaves-no-leader.md) | open |
 | RE4 | [Checking 1,000 services that share two long prefix lists took seconds of the leader](shared-lists-are-read-for-each-service.md) | fixed |
@@ -217,6 +217,7 @@ release from which no present build upgrades.
 | QO5 | [A provisioner's renaming changed `site.shared`, and it could not undo that](provisioner-changes-a-shared-policy.md) | fixed |
 | QO8 | [The token of a deleted or sold customer was listed as valid](deleted-customers-token-is-valid.md) | fixed |
 | RD6 | [`perch revoke` said that admin.yaml had the list, and had left it out](revocation-misses-a-renamed-context.md) | fixed |
+| RG5 | [The token of a customer that 0.3.0 deleted stays valid after the upgrade](token-of-an-earlier-deletion-is-valid.md) | open |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](etcd-misses-a-revocation.md) | fixed |
@@ -840,6 +841,7 @@ release from which no present build upgrades.
 | QC7 | [BMP reports an ASBR's routes under an RD of no defined type](bmp-has-an-rd-that-nobody-announced.md) | open |
 | QC10 | [A border lists routes as advertised that it does not send the ASBR](border-lists-routes-that-an-asbr-is-not-sent.md) | open |
 | QD20 | [A change of pair that cannot end is not reported](stuck-change-of-pair-is-not-reported.md) | open |
+| QK1 | [The loss of a starved gate leaves 3 s of delivered packets unbilled](starved-gate-loses-seconds-of-counts.md) | open |
 | QK2 | [A gate's stall is missing from `perch incidents`, though a customer lost all its packets](outage-of-a-starved-gate-is-no-incident.md) | open |
 | QO6 | [A folder of files that `perch get` had just printed was refused as out of date](fresh-files-conflict-together.md) | fixed |
 | QO10 | [`perch find` missed the descriptions of policies, prefix lists and ACLs](find-misses-descriptions.md) | fixed |
@@ -864,6 +866,7 @@ release from which no present build upgrades.
 | RD8 | [After a recovery, a deleted customer's counts end when the nodes next restart](recovery-does-not-store-deleted-counts.md) | open |
 | RD9 | [A site that awaits its restore answers a scrape with no customers, and says that none is missing](blank-sites-scrape-misses-nobody.md) | open |
 | RF4 | [Upgrading the controller shrank the outage of a customer that had lost both hosts](upgrade-shrinks-an-outage.md) | fixed |
+| RG4 | [No pattern can cover more than 63 renamed tenants](pattern-of-renamed-tenants-is-refused.md) | open |
 | SG6 | [A renamed tenant is refused its own target, once a partner has left it](renamed-tenant-cannot-grow.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](diff-of-bfd-false.md) | fixed |
 | ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](provisioner-reads-old-reports.md) | fixed |
@@ -991,7 +994,7 @@ release from which no present build upgrades.
 | PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](command-restarts-twice.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](switch-misses-new-gate.md) | fixed |
 | QM6 | [A refill of a border's host is undone every second, and `perch refill` can run until its timeout](refill-of-a-borders-host-is-undone.md) | open |
-| QO2 | [A resumed patch took a wave in one site while another repeated its failed check](resume-spreads-a-failed-patch.md) | fixed |
+| QO2, RE6 | [A resumed patch took a wave in one site while another repeated its failed check](resume-spreads-a-failed-patch.md) | fixed |
 | QO3 | [`--resume --only io` forgot a failed check, and called the patch finished](resume-for-another-role-forgets.md) | fixed |
 | QO12 | [With `--timeout 0`, a patch began a wave in the last seconds of its window](endless-timeout-fits-any-window.md) | fixed |
 | QO13 | [With over 128 `borders.peers`, the way back to 0.2.1 stopped half way](way-back-with-many-border-peers.md) | fixed |
@@ -1060,6 +1063,7 @@ release from which no present build upgrades.
 | QO1 | [`perch confirm` and `perch disable` failed while a portal changed other customers](confirmation-starves-beside-a-portal.md) | fixed |
 | QO4 | [A restore did not say that it had brought a trial back](restore-hides-a-trial.md) | fixed |
 | QO9 | [While a new pair of borders was on trial, new customers were refused](trial-of-a-pair-refuses-new-customers.md) | fixed |
+| RG8 | [After an upgrade, the holds that an earlier renaming moved stay with the new name](holds-keep-an-earlier-renaming.md) | open |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](fence-without-a-record.md) | fixed |
 | S12 | [A large apply that was not confirmed was never rolled back](large-trial.md) | fixed |
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](replaces-key.md) | fixed |

@@ -5,7 +5,7 @@ import os
 import threading
 from collections import Counter
 
-from world import eventually
+from world import eventually, fast_path_mb
 
 
 class Site:
@@ -31,7 +31,7 @@ class Site:
         for name in self.names("io") + self.names("host") if node_settings else []:
             world.run(f"echo '{node_settings}' >>{folder}/{name}/node.yaml")
         for name in self.names("io"):
-            world.run(f"printf 'fast_path: {fast_path}\\nfast_path_mb: 64\\n' >>{folder}/{name}/node.yaml")
+            world.run(f"printf 'fast_path: {fast_path}\\nfast_path_mb: {fast_path_mb()}\\n' >>{folder}/{name}/node.yaml")
             if fast_path == "xdp":  # a veth takes XDP's frames only if it polls
                 world.run(f"ethtool -K {name} gro on")
         for name in names:

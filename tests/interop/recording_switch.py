@@ -10,7 +10,7 @@ from collections import defaultdict
 
 import backbone
 from perch_site import Site
-from world import eventually
+from world import eventually, fast_path_mb
 
 BROADCAST = b"\xff" * 6
 SO_RCVBUFFORCE = 33
@@ -33,8 +33,9 @@ class SpreadSite(Site):
             f"--{name.split('-')[0]} {name}={address}{rack[name]}" for name, address in self.addresses.items()))
         for name in names:
             role = name.split("-")[0]
-            added = {"controller": {"data_dir": f"/run/{name}"}, "io": {"fast_path": fast_path, "fast_path_mb": 64},
-                     "host": {}}[role] | ({"insecure": "true"} if insecure else {}) | (settings or {}).get(role, {})
+            added = {"controller": {"data_dir": f"/run/{name}"}, "host": {},
+                     "io": {"fast_path": fast_path, "fast_path_mb": fast_path_mb()}
+                     }[role] | ({"insecure": "true"} if insecure else {}) | (settings or {}).get(role, {})
             text = "".join(f"{key}: {value}\n" for key, value in added.items())
             world.run(f"printf %s {shlex.quote(text)} >>site/{name}/node.yaml")
             if role == "io" and fast_path == "xdp":

@@ -3,6 +3,7 @@
 import socket
 import struct
 import threading
+import time
 from contextlib import contextmanager, suppress
 
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE = 1, 2, 3, 4
@@ -11,6 +12,7 @@ OPEN, UPDATE, NOTIFICATION, KEEPALIVE = 1, 2, 3, 4
 MP_REACH, MP_UNREACH, EXTENDED_COMMUNITIES, LARGE_COMMUNITIES = 14, 15, 16, 32
 WELL_KNOWN, OPTIONAL, OPTIONAL_TRANSITIVE = 0x40, 0x80, 0xc0
 AS_SET, AS_SEQUENCE = 1, 2
+KEEPALIVE_DUE_S = 3  # a third of the usual hold time
 IPV4, IPV6, VPNV4 = b"\0\1\1", b"\0\2\1", b"\0\1\x80"
 
 
@@ -79,6 +81,7 @@ class Speaker:
     """One session. `routes` maps (family, NLRI) to attributes; `announced` and `withdrawn` count the prefixes heard."""
 
     needs_root = False
+    _sent_at = float("inf")
 
     def __init__(self, machine):
         self.machine = machine
@@ -108,6 +111,7 @@ class Speaker:
     def send(self, data):
         with self._sending:
             self._stream.sendall(data)
+            self._sent_at = time.monotonic()
 
     def wait(self, condition, within_s=30):
         with self._changed:
@@ -144,6 +148,9 @@ class Speaker:
     def _on_message(self, kind, body):
         if kind == UPDATE:
             self._on_update(body)
+            # A peer sends no keepalive while it sends UPDATEs, so there is none to answer during a long table.
+            if time.monotonic() - self._sent_at > KEEPALIVE_DUE_S and not self._sending.locked():
+                self.send(message(KEEPALIVE))
         elif kind == NOTIFICATION:
             self.notification = tuple(body[:2])
         elif kind == OPEN:

@@ -10,6 +10,8 @@ from routers import Bird
 from tables import SLOW_LINK, random_table
 from world import eventually
 
+pytestmark = pytest.mark.large_tables
+
 COLLECTOR = "100.64.0.9"
 ROUTES = 3000
 

@@ -14,7 +14,8 @@ from hosts import FAMILIES, Host, Ping
 from routers import Bird
 from world import REAL_ROOT, World, eventually
 
-pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")
+pytestmark = [pytest.mark.large_tables,
+              pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 ETH_P_ALL = 3
 OUTER_BYTES = 20 + 8

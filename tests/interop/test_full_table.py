@@ -19,6 +19,8 @@ from routers import Bird, Frr
 from speaker import COMMUNITIES, IPV4, Speaker, numbers
 from world import eventually
 
+pytestmark = pytest.mark.large_tables
+
 FULL = os.environ.get("PERCH_INTEROP") == "full"
 PATIENCE_S = 600 if FULL else 120
 FEED = "127.0.0.1"

@@ -20,6 +20,8 @@ from routers import Bird
 from speaker import *
 from world import eventually
 
+pytestmark = pytest.mark.large_tables
+
 FILE = os.environ.get("PERCH_MRT")
 PATIENCE_S = 600 if FILE else 60
 SOURCE_AS, LISTENER_AS = 65001, 65002

@@ -19,6 +19,8 @@ from test_patching import Machines, patch
 from test_tenants import POOLS, TwoSites
 from world import World, eventually
 
+pytestmark = pytest.mark.large_tables
+
 A, B, C, FAR = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "10.9.0.0/16"
 ADDRESSES = ["100.64.255.253", "100.64.255.254", "100.64.255.251", "100.64.255.252"]
 

@@ -14,6 +14,8 @@ from scripted_router import plain_update, vpn_update
 from test_pairs_of_borders import A, B, C, FAR, clients
 from world import World, eventually
 
+pytestmark = pytest.mark.large_tables
+
 PE = "100.64.0.9"
 
 

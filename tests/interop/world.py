@@ -26,6 +26,11 @@ BFD_IN_VXLAN = ("match ip dport 4789 0xffff match u16 0x0800 0xffff at 48 match 
 ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/lib/frr"}
 
 
+def fast_path_mb():
+    """For the I/O nodes of the present test; see tests/conftest.py."""
+    return int(os.environ.get("PERCH_FAST_PATH_MB", 64))
+
+
 def eventually(check, within_s=60):
     """Repeats `check` while it fails an assertion, misses a key or returns False. Returns its result."""
     deadline = time.monotonic() + within_s

@@ -94,6 +94,7 @@ def mirrored(text):
     return re.sub("|".join(map(re.escape, swaps)), lambda match: swaps[match[0]], text)
 
 
+@pytest.mark.alone  # each of its I/O nodes may hold a core for a second as it starts; see tests/conftest.py
 def test_a_reader_installs_a_site_attaches_a_customer_and_connects_the_backbone(installed, tmp_path):
     with closing(World(tmp_path)) as world:
         reader = Reader(world, installed)
