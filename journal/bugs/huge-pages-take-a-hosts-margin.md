@@ -16,6 +16,6 @@ So they were nearly all of the scatter. The failed run's other megabytes were [m
 
 **Fix.** A host's heap has no huge pages. To give none only to a host that is short of room would have kept their code, for a gain that [was within the noise](../an-index-that-gathers.md#before-and-after) and 4% of every host's memory. `experiments/huge_pages` has the patch.
 
-**Cost.** A copy takes a third longer in the benchmark. In a whole site no difference had been shown.
+**Cost.** A copy takes a third longer in the benchmark. [A whole site is no slower](../main-job-after-format-7.md).
 
 **Test.** `test_a_host_with_little_room_feeds_its_tables_without_an_index`, whose limit is unchanged. It failed only by chance.

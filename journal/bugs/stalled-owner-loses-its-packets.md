@@ -10,4 +10,5 @@ Bug HW1. Open. Effect: routing.
 
 **Until it is fixed.** Use `forwarding: gate`.
 
-**Test.** `tests/sim/test_simulate.py`: `test_a_stalled_owner_loses_no_packet_where_hosts_forward`.
+**Test.** `Punts.NorWhenTheOwnerCrashes` in `tests/sim/punts_test.cc` shows the same loss at a crash.
+The ordeal no longer shows it, in 50 seeds, which came to light when marks became strict. Why was not traced, and the gate still keeps no copy. So `test_a_stalled_owner_loses_no_packet_where_hosts_forward` now has no mark.

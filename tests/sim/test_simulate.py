@@ -82,7 +82,6 @@ def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
     assert (done.returncode, done.stdout) == (2, "") and "chaos" in done.stderr
 
 
-@pytest.mark.known_bug("HW1", "packets were lost")
 def test_a_stalled_owner_loses_no_packet_where_hosts_forward():
     done = simulate("--ordeal", "long_stall", "--forwarding", "host", "--first", "1", "--seeds", "12")
     assert done.returncode == 0, done.stdout + done.stderr
