@@ -215,6 +215,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
+| [stages-side-by-side](stages-side-by-side.md) | Tests on real processes run in two lanes of cores, and all that needs no clock gets the time that is left. Those lanes take 32 minutes on eight cores, where the goal was 30. |
 | [steady-tests](steady-tests.md) | Tests that run by the clock were played on crowded cores, and their races mended. Their files are now in memory, and their sites get fair shares of the cores. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [tests-on-eight-cores](tests-on-eight-cores.md) | Files of tests are compiled in batches, and the whole sanitized run is a stage that must be named. `scripts/test` then takes about an hour on eight cores with warm caches, and nearly two without. |

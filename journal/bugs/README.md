@@ -1198,6 +1198,10 @@ release from which no present build upgrades.
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](audit-misreads-a-reused-port.md) | fixed |
 | C11b | [The audit missed bytes that were sent while it was stopping its captures](audit-reads-past-a-captures-end.md) | fixed |
 | C16 | [The audit played only a part of a blackout](audit-plays-half-a-blackout.md) | fixed |
+| CF1 | [The test of a patch behind an ASBR failed when the emulated ASBR stalled](emulated-asbr-stalls.md) | fixed |
+| CF2 | [The test of the leader's pulse failed when etcd was slow for a moment](pulse-test-counts-commits.md) | fixed |
+| CF3 | [One test's starting I/O node made another test's gate fail over](starting-io-node-holds-a-core.md) | fixed |
+| CF4 | [A scripted router sent no keepalive while it read a long table](scripted-router-is-silent-in-a-long-table.md) | fixed |
 | FL3 | [Between joined sites, the lab calls packets misdelivered that follow a lost router's stale route](lab-takes-a-marked-far-route-for-withdrawn.md) | open |
 | G11 | [`scripts/fuzz` did not build](fuzzers-do-not-build.md) | fixed |
 | G352 | [Behind borders, the lab took a slow sandbox for a second owner](lab-convicts-a-slow-sandbox-behind-borders.md) | fixed |
