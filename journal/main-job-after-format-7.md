@@ -15,3 +15,5 @@ It does. At 4a35d855 it passed five fresh seeds, with no lost packet and no rese
 | 1104405 | 0.2; 0.2 | 58.0; 57.0 | 4.2; 3.9 | 351; 348 | 285; 271 |
 
 So nothing got slower without huge pages, and hosts take 1 to 5% less memory. The drain takes longer than [the 2.5 to 2.8 s of 0.3.0's `full-site`](../docs/performance.md), which drains two hosts; 0.3.0 was not played on this machine.
+
+On eight cores, `scripts/demo` passed at dd72ddce. So did `scripts/upgrade 2e35e728`, which takes a small site with real routers from 0.3.0 and back: each of 10,760 pings was answered once. The step from 0.2.1 was not played.
